@@ -26,4 +26,4 @@ But it stands still without a leader. So if the lead has changed by over two sec
 ## Clones
 
 A cluster that is started from images of its disks has the same id and the same cursor. A job that finds its next segment already written now compares a hash of those changes with its own, and begins
-a new stream if they differ. A snapshot names the streams that were running, and serves no other. No test starts such a clone yet.
+a new stream if they differ. A snapshot names the streams that were running, and serves no other. A moment that both have saved [needs the name of a snapshot](../bugs/v8-two-clones-covered-one-epoch.md).

@@ -5,6 +5,7 @@ mod global_state;
 mod history;
 mod stops;
 mod stores;
+mod sweeps;
 
 use crate::bucket::Bucket;
 use crate::changes::shape;

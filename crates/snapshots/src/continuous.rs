@@ -198,6 +198,10 @@ pub fn running_streams(tasks: &BTreeMap<String, JobInfo>) -> BTreeSet<String> {
     own.filter_map(|task| status(task, "stream").as_str().map(String::from)).collect()
 }
 
+pub fn has_saved_since(task: &JobInfo, time: Time) -> bool {
+    status(task, "saved_time_in_millis").as_i64().unwrap_or_default().max(task.started.0) >= time
+}
+
 /// The time from which a task's lag counts. A gateway of the last release tells only that of its last segment.
 pub fn covered_until(task: &JobInfo) -> Time {
     let time = status(task, "covered_time_in_millis").as_i64().or(status(task, "saved_time_in_millis").as_i64());

@@ -1,7 +1,8 @@
 //! Finds what a repository's logs can restore, without reading all of their segments.
 
 use crate::format::*;
-use crate::store::{AT_ONCE, Store, Streams};
+use crate::inventory::{Hollow, Inventory, find_hollow};
+use crate::store::{AT_ONCE, Store, Streams, is_damage};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,10 +24,12 @@ pub struct Coverage {
     pub afters: Vec<Epoch>,
     /// At least one, the oldest first.
     pub bases: Vec<Manifest>,
+    /// Those of them that lack an object.
+    pub hollow: Hollow,
     pub last: Segment,
-    /// Whether the stream has the files of later segments.
-    pub is_cut_short: bool,
-    /// What it restores exactly. There is at least one.
+    /// The epoch that the last file of its whole stream follows.
+    pub newest: Epoch,
+    /// What it restores exactly, which is nothing if all of its bases are hollow.
     pub ranges: Vec<Range>,
 }
 
@@ -37,45 +40,85 @@ pub struct Range {
     untimed: Vec<(Time, Time)>,
 }
 
+/// What is done beyond finding the segments that are missing.
+#[derive(Default)]
+struct Checks {
+    /// So many are read at the end of each stream.
+    tail: usize,
+    /// The objects of all segments.
+    changes: Option<Inventory>,
+    hollow: Hollow,
+}
+
+impl Checks {
+    /// `None` if it is a hole.
+    async fn segment(&self, store: &Store, stream: &str, after: Epoch) -> Result<Option<Segment>> {
+        let segment = store.sound_segment(stream, after).await?;
+        let Some((changes, found)) = self.changes.as_ref().zip(segment.as_ref()) else { return Ok(segment) };
+        match changes.require(store, &found.objects()).await {
+            Err(failure) if is_damage(&failure) => Ok(None),
+            checked => checked.map(|()| segment),
+        }
+    }
+
+    /// For each segment, the tally of what lies in its folder and in those before it.
+    fn tallies(&self, stream: &str, afters: &[Epoch]) -> Option<BTreeMap<Epoch, u64>> {
+        let (changes, mut sum) = (self.changes.as_ref()?, 0u64);
+        let add = |&after: &Epoch| {
+            sum = sum.wrapping_add(changes.tally(&changes_folder(stream, after)));
+            (after, sum)
+        };
+        Some(afters.iter().map(add).collect())
+    }
+}
+
 impl Coverage {
     /// The oldest first. It reads few segments, so it finds those that are missing, but seldom one that is damaged.
     pub async fn all(store: &Store, manifests: &[Manifest]) -> Result<Vec<Coverage>> {
-        Coverage::find(store, manifests, store.streams().await?, 0).await
+        Coverage::find(store, manifests, &store.streams().await?, Checks::default()).await
     }
 
-    /// The same, for what a client is told. It reads each of the latest segments.
-    pub async fn checked(store: &Store, manifests: &[Manifest], streams: Streams) -> Result<Vec<Coverage>> {
-        Coverage::find(store, manifests, streams, MAX_READ_THROUGH).await
+    /// The same, for what a client is told. It reads each of the latest segments, and also gives the streams.
+    /// With `needs_all`, it looks for the objects of every index.
+    pub async fn checked(store: &Store, manifests: &[Manifest], needs_all: bool) -> Result<(Vec<Coverage>, Streams)> {
+        let mut checks = Checks { tail: MAX_READ_THROUGH, ..Checks::default() };
+        let streams = match needs_all {
+            false => store.streams().await?,
+            true => {
+                let bases = Vec::from_iter(manifests.iter().filter(|it| it.head.is_base).cloned());
+                let (streams, changes, hollow) =
+                    futures::try_join!(store.streams(), store.list_into("changes"), find_hollow(store, &bases))?;
+                (checks.changes, checks.hollow) = (Some(changes), hollow);
+                streams
+            }
+        };
+        Ok((Coverage::find(store, manifests, &streams, checks).await?, streams))
     }
 
-    async fn find(store: &Store, manifests: &[Manifest], streams: Streams, tail: usize) -> Result<Vec<Coverage>> {
+    async fn find(store: &Store, manifests: &[Manifest], streams: &Streams, checks: Checks) -> Result<Vec<Coverage>> {
         let mut all = Vec::new();
-        for (stream, mut afters) in streams {
+        for (stream, mut afters) in streams.clone() {
             let is_base = |it: &&Manifest| it.head.is_base_of(&stream) && afters[0] <= it.head.epoch;
             let mut bases = Vec::from_iter(manifests.iter().filter(is_base));
             bases.sort_by_key(|it| it.head.epoch);
             let Some(oldest) = bases.first() else { continue };
             let newest = afters[afters.len() - 1];
             afters.drain(..afters.partition_point(|&after| after < oldest.head.epoch).saturating_sub(1));
-            let samples = sample(store, &stream, &mut afters, tail).await?;
+            let samples = sample(store, &stream, &mut afters, &checks).await?;
             let is_unbroken = |(place, one): &(usize, Segment), (next, other): &(usize, Segment)| {
                 place + 1 < *next || one.epoch == other.after
             };
-            for mut part in samples.chunk_by(is_unbroken) {
-                // A segment that has reached the store without its objects gets no successor.
-                while let Some(((_, last), rest)) = part.split_last().filter(|_| tail > 0)
-                    && !store.has_all(last.objects()).await?
-                {
-                    part = rest;
-                }
+            for part in samples.chunk_by(is_unbroken) {
                 let Some(((first, _), (end, last))) = part.first().zip(part.last()) else { continue };
                 let within = bases.iter().filter(|it| (afters[*first]..=last.epoch).contains(&it.head.epoch));
                 let bases = Vec::from_iter(within.copied().cloned());
-                if let Some(oldest) = bases.first() {
-                    let (afters, ranges) = (afters[*first..=*end].to_vec(), ranges(oldest, part));
-                    let (last, is_cut_short) = (last.clone(), last.after < newest);
-                    all.push(Coverage { stream: stream.clone(), afters, bases, last, is_cut_short, ranges });
+                if bases.is_empty() {
+                    continue;
                 }
+                let oldest = bases.iter().find(|it| !checks.hollow.contains_key(&it.head.uuid));
+                let ranges = oldest.map(|oldest| ranges(oldest, part)).unwrap_or_default();
+                let (afters, hollow, last) = (afters[*first..=*end].to_vec(), checks.hollow.clone(), last.clone());
+                all.push(Coverage { stream: stream.clone(), afters, bases, hollow, last, newest, ranges });
             }
         }
         all.sort_by_key(|it| it.last.time);
@@ -83,9 +126,16 @@ impl Coverage {
     }
 }
 
-/// Reads the first segment, the last and a `tail` of so many before that, and by halving, both neighbours wherever a series ends.
-/// Gives each with its place. Those that turn out to be missing or damaged are taken out of `afters`.
-async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>, tail: usize) -> Result<Vec<(usize, Segment)>> {
+/// Reads the first segment, the last and a tail before that, and by halving, both neighbours wherever a series ends or a folder
+/// is not as it was written. Gives each with its place. Those that turn out to be holes are taken out of `afters`.
+async fn sample(
+    store: &Store,
+    stream: &str,
+    afters: &mut Vec<Epoch>,
+    checks: &Checks,
+) -> Result<Vec<(usize, Segment)>> {
+    let (tail, tallies) = (checks.tail, checks.tallies(stream, afters));
+    let surplus = |it: &Segment| Some(tallies.as_ref()?.get(&it.after)?.wrapping_sub(it.interior.as_ref()?.tally));
     let mut known = BTreeMap::<usize, Segment>::new();
     loop {
         let ends =
@@ -93,7 +143,11 @@ async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>, tail: usiz
         let mut wanted = BTreeSet::from_iter(ends.filter(|end| !known.contains_key(end)));
         for ((&place, one), (&next, other)) in known.iter().zip(known.iter().skip(1)) {
             let is_settled = match [one, other].map(|it| it.interior.as_ref().map(|it| it.series)) {
-                [Some((first, number)), Some(series)] => series == (first, number + next - place),
+                [Some((first, number)), Some(series)] => {
+                    // Definitions are shared, so no tally has them.
+                    let is_redefined = one.definitions != other.definitions && known.len() < 2 * tail;
+                    series == (first, number + next - place) && surplus(one) == surplus(other) && !is_redefined
+                }
                 [None, None] => next + MAX_WITHOUT_SERIES < afters.len(),
                 _ => false,
             };
@@ -103,7 +157,7 @@ async fn sample(store: &Store, stream: &str, afters: &mut Vec<Epoch>, tail: usiz
             return Ok(known.into_iter().collect());
         }
         let wanted = Vec::from_iter(wanted.into_iter().map(|place| afters[place]));
-        let read = |after| async move { Result::Ok((after, store.sound_segment(stream, after).await?)) };
+        let read = |after| async move { Result::Ok((after, checks.segment(store, stream, after).await?)) };
         let mut read: BTreeMap<_, _> = stream::iter(wanted).map(read).buffered(AT_ONCE).try_collect().await?;
         read.extend(known.into_iter().map(|(place, segment)| (afters[place], Some(segment))));
         if read.values().any(Option::is_none) {

@@ -145,7 +145,10 @@ impl Job for Create {
         if self.is_name_taken(&store).await? {
             return Err(self.name_is_taken());
         }
-        let streams = continuous::running_streams(&running_tasks(step.gateway(), step.time_left()).await?);
+        let mut tasks = running_tasks(step.gateway(), step.time_left()).await?;
+        // A cluster that is started from images of its disks learns only by its next save whether a stream is still its own.
+        tasks.retain(|_, task| self.is_automatic || continuous::has_saved_since(task, self.settings.started));
+        let streams = continuous::running_streams(&tasks);
         let is_anchored = gateway.is_at(ClusterVersion::V9, step.time_left()).await?;
         let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
         step.note_pin(pin);
@@ -171,7 +174,7 @@ impl Job for Create {
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;
-            Result::Ok((begun, store.put_json(&folder(&uuid), &definitions).await?))
+            Result::Ok((begun, store.put_json(&objects_folder(&uuid), &definitions).await?))
         };
         let (begun, definitions) = tokio::select! {
             biased;
@@ -227,7 +230,7 @@ impl Job for Create {
                 store.delete(&path).await?;
             }
             // If this fails, the next sweep sees to it.
-            let _ = delete::sweep(step, &store).await;
+            let _ = delete::sweep(step, &store, Some(&progress.uuid)).await;
             if !is_noted {
                 store.replace_root(&path, &failed).await?;
             }
@@ -240,7 +243,7 @@ impl Job for Create {
         if progress.done < progress.indexes.len() * width {
             return save_some(step, &store, &begun, progress).await.map(|()| None);
         }
-        let manifest = gather(&store, begun.head, progress).await?;
+        let manifest = gather(&store, begun, progress).await?;
         if store.has(&path).await? {
             store.claim_name(&manifest).await?;
         }
@@ -400,10 +403,6 @@ fn invalid_name(repository: &str, name: &str, why: &str) -> Failure {
     )
 }
 
-fn folder(uuid: &str) -> String {
-    format!("objects/{uuid}")
-}
-
 fn at(pin: Pin, timeout: Duration) -> ReadOptions {
     ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout }
 }
@@ -445,7 +444,7 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
         spans_of_parent(store, begun, id, partition, progress.from.max(progress.compared)).await?;
     let mut list =
         List { previous: progress.last_list.clone(), index: id, partition, spans: vec![], mappings: Mappings::new() };
-    let (folder, pin, shared) = (folder(&progress.uuid), progress.pin, &*step);
+    let (folder, pin, shared) = (objects_folder(&progress.uuid), progress.pin, &*step);
 
     let (mut from, mut pages, mut saving) = (progress.from, 0, FuturesOrdered::new());
     let (mut compared, mut added, mut balance) = (progress.compared, 0, Balance::default());
@@ -613,11 +612,11 @@ fn share(text: &[u8], mut old: Vec<(Piece, Bytes)>) -> (Vec<Piece>, Vec<u8>) {
 }
 
 fn documents_in(list: &List) -> u64 {
-    list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.documents).sum()
+    list.pieces().map(|piece| piece.documents).sum()
 }
 
 /// Reads the lists back, and checks them against the groups' counts and the objects that the store has.
-async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manifest> {
+async fn gather(store: &Store, Begun { head, parent, .. }: Begun, progress: &Progress) -> Result<Manifest> {
     let mut indexes = BTreeMap::from_iter(
         progress
             .indexes
@@ -625,16 +624,18 @@ async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manife
             .map(|&(id, count)| (id, Contents { is_hidden: count.is_none(), ..Contents::default() })),
     );
     let (mut next, mut bytes) = (progress.last_list.clone(), 0);
-    let present = BTreeSet::from_iter(store.list(&folder(&progress.uuid)).await?.into_iter().map(|it| it.path));
+    let (folder, mut own) = (objects_folder(&progress.uuid), vec![progress.definitions.clone()]);
+    let present = BTreeSet::from_iter(store.list(&folder).await?.into_iter().map(|it| it.path));
     let is_lost = |it: &&Piece| writer_of(&it.object) == Some(&progress.uuid) && !present.contains(&it.object);
     while let Some(object) = next {
         let list: List = store.json(&object).await?;
-        if let Some(lost) = list.spans.iter().flat_map(|span| &span.pieces).find(is_lost) {
+        if let Some(lost) = list.pieces().find(is_lost) {
             return Err(store.damaged(&lost.object, "is missing"));
         }
+        own.extend(list.pieces().map(|it| &it.object).filter(|it| present.contains(*it)).chain([&object]).cloned());
         let contents = indexes.entry(list.index).or_default();
         contents.documents += documents_in(&list);
-        bytes += list.spans.iter().flat_map(|span| &span.pieces).map(|piece| piece.bytes).sum::<u64>();
+        bytes += list.pieces().map(|piece| piece.bytes).sum::<u64>();
         let (below, mappings) = (list.spans.last().map_or(0, |span| span.below), list.mappings.into_keys().collect());
         contents.lists.push(ListSummary { object, partition: list.partition, below, mappings });
         next = list.previous;
@@ -647,7 +648,8 @@ async fn gather(store: &Store, head: Head, progress: &Progress) -> Result<Manife
         }
     }
     let (definitions, added_bytes) = (progress.definitions.clone(), progress.added_bytes);
-    Ok(Manifest { head, ended: store.now(), definitions, indexes, bytes, added_bytes })
+    let sources = Some(Sources { tally: tally(&folder, own), parent: parent.map(|it| it.head.uuid) });
+    Ok(Manifest { head, ended: store.now(), definitions, indexes, bytes, added_bytes, sources })
 }
 
 #[test]

@@ -2,25 +2,28 @@
 //!
 //! A sweep may run beside snapshots, even another cluster's. It lists the objects first, and the roots after that. So an
 //! object is deleted only if its writer had ended, and neither a manifest nor the parent of a running snapshot named it.
-//! Nothing can name such an object again.
+//! Nothing can name such an object again, unless the store is rolled back. So it looks at the roots before each batch.
 
 use crate::endpoints::{choose_snapshots, running_tasks};
 use crate::format::*;
 use crate::repository::{Repository, names_in};
-use crate::store::{AT_ONCE, Store};
+use crate::roots::Roots;
+use crate::store::{File, Store};
 use crate::{Settings, alarm, restore, retention};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_jobs::{Job, Stage, Step};
-use futures::{StreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// A snapshot that has written nothing for so long is taken for dead.
 const MAX_SILENCE: Time = 24 * 60 * 60 * 1000;
+/// So many objects are deleted between two looks at the roots.
+const BATCH: usize = 128;
 
 pub struct Delete {
     settings: Arc<Settings>,
@@ -85,7 +88,7 @@ impl Job for Delete {
         if self.names.is_none() && doomed.repository.is_continuous {
             retention::expire(step, &store, &doomed.repository).await?;
         }
-        let answer = match (sweep(step, &store).await, &self.names) {
+        let answer = match (sweep(step, &store, None).await, &self.names) {
             (Ok((blobs, bytes)), None) => json!({"results": {"deleted_bytes": bytes, "deleted_blobs": blobs}}),
             (Ok(_), Some(_)) => json!({"acknowledged": true}),
             (Err(failure), None) => return Err(failure),
@@ -113,8 +116,11 @@ pub fn description(repository: &str, names: Option<&str>) -> String {
 }
 
 /// Gives how many objects it has deleted, and their bytes.
-pub async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
-    let mut objects = store.list("objects").await?;
+///
+/// `failed` is the UUID of a snapshot that has just failed. Its store may not be showing all of its files, so then nothing is
+/// deleted for the mere lack of a root, but only what a snapshot wrote that is known to have failed or died.
+pub async fn sweep(step: &Step, store: &Store, failed: Option<&str>) -> Result<(usize, u64)> {
+    let mut objects = VecDeque::from(store.list("objects").await?);
     let spares = Vec::from_iter(objects.iter().filter_map(|it| anchored_by(&it.path)).map(String::from));
     objects.retain(|it| writer_of(&it.path).is_some());
     let writer = |path: &str| writer_of(path).unwrap_or_default().to_owned();
@@ -131,6 +137,11 @@ pub async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
         let is_running = tasks.contains_key(&crate::create::description(&store.name, &head.name));
         !is_running && (has_ended || failure.is_none() && store.now() - last > MAX_SILENCE)
     };
+    if let Some(uuid) = failed {
+        let given_up = roots.begun.iter().filter(|it| it.failure.is_some() || is_dead(it));
+        let given_up = BTreeSet::from_iter(given_up.map(|it| it.head.uuid.as_str()).chain([uuid]));
+        objects.retain(|it| given_up.contains(writer(&it.path).as_str()));
+    }
     let dead =
         Vec::from_iter(roots.begun.iter().filter(|it| is_dead(it)).map(|it| begun_path(&it.head.name, &it.head.uuid)));
     // Whoever has lost that file writes no manifest from now on, but may just have.
@@ -140,28 +151,48 @@ pub async fn sweep(step: &Step, store: &Store) -> Result<(usize, u64)> {
         store.delete_all(dead).await?;
         roots = store.roots().await?;
     }
-    // There is no telling what a damaged manifest names.
-    if let Some(failure) = roots.damaged.pop_first().map(|it| it.1) {
-        return Err(failure);
+    let mut read = BTreeSet::new();
+    spare(store, &roots, &mut read, &mut objects).await?;
+    if failed.is_none() {
+        store.delete_all(remains(&roots, &spares)).await?;
     }
+
+    let (batch, mut count, mut bytes) = (step.gateway().host().limit(BATCH).max(4), 0, 0);
+    while !objects.is_empty() {
+        if store.has_more_than(&roots).await? {
+            roots = store.roots().await?;
+            spare(store, &roots, &mut read, &mut objects).await?;
+        }
+        let garbage = Vec::from_iter(objects.drain(..batch.min(objects.len())));
+        (count, bytes) = (count + garbage.len(), bytes + garbage.iter().map(|it| it.bytes).sum::<u64>());
+        store.delete_all(garbage.into_iter().map(|it| it.path).collect()).await?;
+    }
+    Ok((count, bytes))
+}
+
+/// The small files that are left of deleted snapshots, given the UUIDs of the spare anchors.
+fn remains(roots: &Roots, spares: &[String]) -> Vec<String> {
     let uuids = BTreeSet::from_iter(roots.heads().map(|it| &it.uuid));
     let loose = roots.anchors.iter().filter(|it| !uuids.contains(&it.1)).map(|(name, uuid)| anchor_path(name, uuid));
     let loose = loose.chain(spares.iter().filter(|uuid| !uuids.contains(uuid)).map(|uuid| spare_anchor_path(uuid)));
-    let remains = Vec::from_iter(loose.chain(roots.remains.iter().cloned()));
-    store.delete_all(remains).await?;
+    loose.chain(roots.remains.iter().cloned()).collect()
+}
 
+/// Takes all that some roots need out of the `garbage`. For the lists that have been `read`, that is done already.
+async fn spare(store: &Store, roots: &Roots, read: &mut BTreeSet<Object>, garbage: &mut VecDeque<File>) -> Result<()> {
+    // There is no telling what a damaged manifest names.
+    if let Some(failure) = roots.damaged.values().next() {
+        return Err(failure.clone());
+    }
     let running = Vec::from_iter(roots.begun.iter().filter(|it| it.failure.is_none()));
     let manifests = Vec::from_iter(roots.manifests.iter().chain(running.iter().filter_map(|it| it.parent.as_ref())));
-    let lists = manifests.iter().flat_map(|it| it.indexes.values()).flat_map(|it| &it.lists);
-    let lists = BTreeSet::from_iter(lists.map(|it| it.object.clone()));
-    let mut named = BTreeSet::from_iter(manifests.iter().map(|it| it.definitions.clone()).chain(lists.iter().cloned()));
-    let mut lists =
-        stream::iter(lists).map(|object| async move { store.json::<List>(&object).await }).buffer_unordered(AT_ONCE);
-    while let Some(list) = lists.next().await {
-        named.extend(list?.spans.into_iter().flat_map(|span| span.pieces).map(|piece| piece.object));
+    let mut named = BTreeSet::from_iter(manifests.iter().flat_map(|it| it.objects()));
+    let lists = manifests.iter().flat_map(|it| it.lists()).filter(|&it| read.insert(it.clone())).cloned().collect();
+    let mut lists = store.objects_in(lists);
+    while let Some(objects) = lists.try_next().await? {
+        named.extend(objects);
     }
-    let is_needed = |path: &str| named.contains(path) || running.iter().any(|it| it.head.uuid == writer(path));
-    let garbage = Vec::from_iter(objects.iter().filter(|it| !is_needed(&it.path)));
-    store.delete_all(Vec::from_iter(garbage.iter().map(|it| it.path.clone()))).await?;
-    Ok((garbage.len(), garbage.iter().map(|it| it.bytes).sum()))
+    let is_being_written = |path: &str| running.iter().any(|it| writer_of(path) == Some(&it.head.uuid));
+    garbage.retain(|it| !named.contains(&it.path) && !is_being_written(&it.path));
+    Ok(())
 }

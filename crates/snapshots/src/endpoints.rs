@@ -6,6 +6,7 @@ use crate::coverage::{Coverage, Range};
 use crate::create::{self, Create};
 use crate::delete::Delete;
 use crate::format::{Manifest, Time, manifest_path};
+use crate::inventory::find_hollow;
 use crate::repository::{self, Repository, TIMEOUTS};
 use crate::restore::Restore;
 use crate::roots::Roots;
@@ -85,6 +86,7 @@ impl Snapshots {
     /// Has a runner resume this crate's jobs too.
     pub fn start(jobs: Jobs, settings: Settings) -> Snapshots {
         let (gateway, covered_until, probing) = (jobs.gateway().clone(), Arc::default(), Arc::default());
+        let settings = Settings { started: jobs.gateway().host().wall_clock().as_millis() as Time, ..settings };
         let snapshots = Snapshots { jobs: jobs.clone(), gateway, covered_until, probing, settings: Arc::new(settings) };
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
@@ -169,11 +171,17 @@ impl Snapshots {
     }
 
     async fn list(&self, mut request: Request<'_>, name: &str, snapshots: &str) -> Result<Reply> {
-        request.params.flag("verbose")?;
-        Ok(Reply::ok(&json!({"snapshots": self.describe(request, name, snapshots).await?})))
+        let looks_for_objects = request.params.flag("verbose")?.unwrap_or(true);
+        Ok(Reply::ok(&json!({"snapshots": self.describe(request, name, snapshots, looks_for_objects).await?})))
     }
 
-    async fn describe(&self, mut request: Request<'_>, name: &str, snapshots: &str) -> Result<Vec<Json>> {
+    async fn describe(
+        &self,
+        mut request: Request<'_>,
+        name: &str,
+        snapshots: &str,
+        looks_for_objects: bool,
+    ) -> Result<Vec<Json>> {
         let ignores_missing = request.params.flag("ignore_unavailable")?.unwrap_or(false);
         request.params.ignore(TIMEOUTS);
         request.finish_without_body()?;
@@ -194,7 +202,17 @@ impl Snapshots {
                 begun.failure.as_deref().or(is_dead.then_some("its task has ended; the gateway's log says why"));
             shown.insert(begun.head.name.as_str(), create::describe(&begun.head, Err(failure)));
         }
-        let finished = |it: &Manifest| create::describe(&it.head, Ok(it));
+        roots.manifests.retain(|it| chosen.contains(&it.head.name));
+        let hollow =
+            find_hollow(&store, if looks_for_objects && !wants_current { &roots.manifests } else { &[] }).await?;
+        if !hollow.is_empty() {
+            // They may have been deleted meanwhile.
+            let left = store.roots().await?.manifests;
+            roots.manifests.retain(|it| left.iter().any(|left| left.head.uuid == it.head.uuid));
+        }
+        let finished = |it: &Manifest| {
+            create::describe(&it.head, hollow.get(&it.head.uuid).map_or(Ok(it), |lack| Err(Some(&lack.reason))))
+        };
         shown.extend(roots.manifests.iter().map(|it| (it.head.name.as_str(), finished(it))));
         shown.extend(roots.damaged_names().map(|name| {
             (name, json!({"snapshot": name, "state": "FAILED", "reason": roots.damaged[&manifest_path(name)].reason}))
@@ -223,7 +241,7 @@ impl Snapshots {
             "added",
         ];
         let mut table = Table::new(heads, &mut request)?;
-        for it in self.describe(request, name, "*").await? {
+        for it in self.describe(request, name, "*", true).await? {
             let text = |json: &Json| json.as_str().map_or(Cell::Unknown, Cell::from);
             let number = |json: &Json| json.as_u64().map_or(Cell::Unknown, Cell::Number);
             let size = |key| it[key].as_u64().map_or(Cell::Unknown, Cell::Size);
@@ -265,7 +283,7 @@ impl Snapshots {
                 repository.is_continuous.then_some("it has no task, and the gateways are trying to start one").into()
             }
         };
-        let all = Coverage::checked(&store, &store.roots().await?.manifests, store.streams().await?).await?;
+        let (all, _) = Coverage::checked(&store, &store.roots().await?.manifests, true).await?;
         let covered = Vec::from_iter(all.iter().flat_map(|it| &it.ranges).map(Range::to_json));
         Ok(Reply::ok(&json!({"running": task.is_some(), "error": error, "covered": covered})))
     }

@@ -89,6 +89,29 @@ pub struct Manifest {
     /// Of the documents' objects that it names, and of those that it has added.
     pub bytes: u64,
     pub added_bytes: u64,
+    /// Manifests from before cluster version 9 may lack it.
+    #[serde(default)]
+    pub sources: Option<Sources>,
+}
+
+/// Each object that a snapshot names lies in its own folder, or is named by its parent too.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sources {
+    /// The [`tally`] of those in its own folder.
+    pub tally: u64,
+    /// Its UUID.
+    pub parent: Option<String>,
+}
+
+impl Manifest {
+    pub fn lists(&self) -> impl Iterator<Item = &Object> {
+        self.indexes.values().flat_map(|it| &it.lists).map(|it| &it.object)
+    }
+
+    /// All that it names itself. Its lists name the rest.
+    pub fn objects(&self) -> Vec<Object> {
+        self.lists().chain([&self.definitions]).cloned().collect()
+    }
 }
 
 /// Keeps a snapshot's objects, and those that it may share with its parent, from being swept while it runs.
@@ -132,6 +155,12 @@ pub struct List {
     pub partition: PartitionId,
     pub spans: Vec<Span>,
     pub mappings: Mappings,
+}
+
+impl List {
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.spans.iter().flat_map(|span| &span.pieces)
+    }
 }
 
 /// The documents of a partition from the span before up to a seq. They only ever get fewer, unless that is [`Seq::MAX`].
@@ -206,6 +235,9 @@ pub struct Interior {
     /// The indexes whose aliases have changed in it, if it does not have those of each epoch.
     #[serde(default)]
     pub realiased: BTreeSet<IndexId>,
+    /// The [`tally`] of what it names in its own folder, added to that of the segment before it.
+    #[serde(default)]
+    pub tally: u64,
 }
 
 /// A definition as it was just before an epoch, or `None` if there was none.
@@ -285,7 +317,8 @@ impl Definitions {
 
 impl Definition {
     pub fn json(&self) -> Result<Json> {
-        self.body.parse().map_err(|error| Failure::illegal(format!("an index's definition cannot be read: {error}")))
+        epochal_json::wrapped_value(self.body.as_bytes())
+            .map_err(|error| Failure::illegal(format!("an index's definition cannot be read: {error}")))
     }
 }
 
@@ -339,6 +372,25 @@ pub fn copy_path(name: &str, uuid: &str) -> String {
 pub fn writer_of(path: &str) -> Option<&str> {
     let (uuid, hash) = path.strip_prefix("objects/")?.split_once('/')?;
     (is_hex(uuid, UUID_DIGITS) && is_hex(hash, HASH_DIGITS)).then_some(uuid)
+}
+
+pub fn objects_folder(uuid: &str) -> String {
+    format!("objects/{uuid}")
+}
+
+/// Where an object lies. Any other file has none.
+pub fn folder_of(path: &str) -> Option<&str> {
+    path.rsplit_once('/').filter(|(_, hash)| is_hex(hash, HASH_DIGITS)).map(|(folder, _)| folder)
+}
+
+pub fn fingerprint(path: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(path.as_bytes())
+}
+
+/// The sum of the fingerprints of those objects that lie in a folder. Each counts once.
+pub fn tally(folder: &str, objects: impl IntoIterator<Item = Object>) -> u64 {
+    let own = objects.into_iter().filter(|it| folder_of(it) == Some(folder));
+    BTreeSet::from_iter(own.map(|it| fingerprint(&it))).into_iter().fold(0, u64::wrapping_add)
 }
 
 pub fn is_hex(text: &str, digits: usize) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
 //! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API. `roots` tells which snapshots
-//! there are, and `coverage` which epochs the `segments` of a log can restore.
+//! there are, `inventory` which of them are whole, and `coverage` which epochs the `segments` of a log can restore.
 //!
 //! The gateway that runs a job does all of its reading and writing. The simulator runs all of this, on a bucket in memory.
 
@@ -17,6 +17,7 @@ mod delete;
 mod endpoints;
 mod format;
 mod history;
+mod inventory;
 mod mappings;
 mod moved;
 mod repository;

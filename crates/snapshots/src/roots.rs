@@ -28,6 +28,8 @@ pub struct Roots {
     pub anchors: BTreeSet<(String, String)>,
     /// The paths of the manifests that have outlasted their anchors.
     pub remains: Vec<String>,
+    /// The listing from which all this was read.
+    paths: Vec<String>,
 }
 
 impl Store {
@@ -39,10 +41,16 @@ impl Store {
             let earlier = std::mem::replace(&mut paths, self.paths_of_roots().await?);
             if let Some(mut roots) = roots.filter(|_| earlier == paths) {
                 roots.manifests.sort_by_key(|it| (it.head.started, it.head.epoch));
-                return Ok(roots);
+                return Ok(Roots { paths, ..roots });
             }
         }
         Err(fault(&self.name, "its snapshots keep changing"))
+    }
+
+    /// Whether a snapshot has begun, ended or come back since they were read.
+    pub async fn has_more_than(&self, roots: &Roots) -> Result<bool> {
+        let known = BTreeSet::from_iter(&roots.paths);
+        Ok(self.paths_of_roots().await?.iter().any(|path| !known.contains(path)))
     }
 
     async fn paths_of_roots(&self) -> Result<Vec<String>> {

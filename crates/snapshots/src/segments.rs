@@ -195,12 +195,22 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         }
         None => untimed = Some(since + TOLERANCE),
     }
+    let own = tally(&folder, changes.iter().map(|it| &it.object).chain(&replaced).cloned());
+    let tally = previous.iter().flat_map(|it| &it.interior).map(|it| it.tally).fold(own, u64::wrapping_add);
     let series = match previous.and_then(|it| it.interior) {
         Some(Interior { series: (first, place), .. }) if is_exact && untimed.is_none() => (first, place + 1),
         _ => (after, 0),
     };
-    let interior =
-        Some(Interior { series, is_exact, lacks_changes, replaced, times, untimed, realiased: survey.realiased });
+    let interior = Some(Interior {
+        series,
+        is_exact,
+        lacks_changes,
+        replaced,
+        times,
+        untimed,
+        realiased: survey.realiased,
+        tally,
+    });
     let segment = Segment { after, epoch, time, definitions, changes, interior };
     if !store.has_all(with_previous(&segment, end.last.after)).await? {
         return Err(fault(&store.name, "has lost files that were just written"));

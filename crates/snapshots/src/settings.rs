@@ -28,6 +28,8 @@ pub struct Settings {
     pub clients: BTreeMap<String, S3Client>,
     /// Buckets that take no client, such as the simulator's, by their names.
     pub open_buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
+    /// When the gateway started, in milliseconds since 1970. [`Snapshots::start`](crate::Snapshots::start) sets it.
+    pub started: i64,
 }
 
 /// An S3-compatible store, and the keys to it.

@@ -4,13 +4,13 @@
 //! listing as whole, only if `repository.json` has the store's *identity* afterwards. The store may have come back just
 //! before that was read, so a file that was missing, or a new root, is then looked for once more.
 
-use crate::format::{FORMAT, Object, Segment, Time, segment_path};
+use crate::format::{FORMAT, List, Object, Segment, Time, segment_path};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_json::Raw;
 use epochal_model::Epoch;
 use epochal_platform::Host;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sha2::{Digest, Sha256};
@@ -180,7 +180,14 @@ impl Store {
 
     /// All files below a folder, in the order of their paths.
     pub async fn list(&self, folder: &str) -> Result<Vec<File>> {
-        let mut all = Vec::new();
+        let mut all: Vec<File> = self.list_into(folder).await?;
+        all.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(all)
+    }
+
+    /// The same, in any order.
+    pub async fn list_into<T: Default + Extend<File> + Send + 'static>(&self, folder: &str) -> Result<T> {
+        let mut all = T::default();
         if let Some(root) = self.folder.clone() {
             let name = folder.to_owned();
             let listing = async { Ok(self.host.blocking(move || list_folder(&root, &name)).await) };
@@ -189,16 +196,12 @@ impl Store {
         } else {
             let mut listing = self.files.list(Some(&self.path(folder)?));
             while let Some(it) = self.call("listing", folder, listing.try_next()).await? {
-                all.push(File {
-                    path: it.location.into(),
-                    bytes: it.size,
-                    written: it.last_modified.timestamp_millis(),
-                });
+                let file =
+                    File { path: it.location.into(), bytes: it.size, written: it.last_modified.timestamp_millis() };
+                // Some tools make an empty file that stands for the folder itself.
+                all.extend(Some(file).filter(|file| file.path != folder));
             }
-            // Some tools make an empty file that stands for the folder itself.
-            all.retain(|file| file.path != folder);
         }
-        all.sort_by(|a, b| a.path.cmp(&b.path));
         self.check_identity().await.map(|()| all)
     }
 
@@ -262,6 +265,14 @@ impl Store {
         epochal_json::from_slice(&self.text(object).await?).map_err(|error| self.damaged(object, error))
     }
 
+    /// The objects that each of some [`List`]s names.
+    pub fn objects_in(&self, lists: Vec<Object>) -> BoxStream<'_, Result<Vec<Object>>> {
+        let read = move |list: Object| async move {
+            Ok(self.json::<List>(&list).await?.pieces().map(|piece| piece.object.clone()).collect())
+        };
+        stream::iter(lists).map(read).buffer_unordered(AT_ONCE).boxed()
+    }
+
     /// Tells whether it was written, which it is not if there is such a file.
     pub async fn create_root(&self, path: &str, value: &impl Serialize) -> Result<bool> {
         let is_written = self.put(path, seal(value), PutMode::Create).await?;
@@ -322,7 +333,7 @@ fn seal(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// `object_store` would leave out whatever it cannot look at.
-fn list_folder(root: &std::path::Path, folder: &str) -> io::Result<Vec<File>> {
+fn list_folder<T: Default + Extend<File>>(root: &std::path::Path, folder: &str) -> io::Result<T> {
     let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
         let entry = entry?;
         let metadata = entry.metadata()?;
@@ -332,15 +343,17 @@ fn list_folder(root: &std::path::Path, folder: &str) -> io::Result<Vec<File>> {
     };
     let is_deleted = |file: &io::Result<_>| file.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
     let files = walkdir::WalkDir::new(root.join(folder)).follow_links(true).into_iter().map(describe);
-    let mut files: Vec<File> =
-        files.filter(|it| !is_deleted(it)).filter_map(io::Result::transpose).collect::<io::Result<_>>()?;
     // The library writes each file under such a name first, and can neither read nor delete one that a crash has left.
     let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-    files.retain(|file| !file.path.rsplit_once('#').is_some_and(|(_, suffix)| is_number(suffix)));
-    match files.pop_if(|file| file.path == folder) {
-        Some(_) => Err(io::ErrorKind::NotADirectory.into()),
-        None => Ok(files),
+    let mut all = T::default();
+    for file in files.filter(|it| !is_deleted(it)) {
+        match file? {
+            Some(file) if file.path == folder => return Err(io::ErrorKind::NotADirectory.into()),
+            Some(file) if file.path.rsplit_once('#').is_some_and(|(_, suffix)| is_number(suffix)) => {}
+            file => all.extend(file),
+        }
     }
+    Ok(all)
 }
 
 #[test]
@@ -350,6 +363,6 @@ fn an_upload_that_was_cut_short_is_not_listed() {
     for path in ["changes/whole", "changes/half#1"] {
         std::fs::write(root.path().join(path), "?").unwrap();
     }
-    let listed = list_folder(root.path(), "changes").unwrap();
+    let listed: Vec<File> = list_folder(root.path(), "changes").unwrap();
     assert_eq!(Vec::from_iter(listed.into_iter().map(|file| file.path)), ["changes/whole"]);
 }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 const FAULTS: usize = 12;
 /// How the calls begin at which a gateway is stopped. Without the longer ones, it would nearly always be a `GET`.
-const CALLS: [&str; 10] = [
+const CALLS: [&str; 14] = [
     "",
     "GET snapshots",
     "GET anchors",
@@ -28,8 +28,12 @@ const CALLS: [&str; 10] = [
     "PUT objects",
     "PUT snapshots",
     "PUT anchors",
+    "PUT changes",
+    "PUT log",
     "DELETE ",
     "DELETE snapshots",
+    "DELETE objects",
+    "DELETE log",
 ];
 
 /// A cluster, and what its clients know.
@@ -196,23 +200,27 @@ impl Chaos<'_> {
                     self.pause([1, 10][rig.below(2)]).await;
                     bucket.swap(mounted);
                 }
-                6 => {
-                    let earlier = Arc::new(bucket.files().fork());
-                    let roots = [bucket.paths("anchors").await, bucket.paths("log").await].concat();
-                    self.pause([1, 10][rig.below(2)]).await;
-                    // Nothing can call back the deletions that are on their way: see docs/open-bugs.md.
-                    let left = bucket.paths("").await;
-                    if roots.iter().any(|root| !left.contains(root)) {
-                        continue;
-                    }
-                    bucket.swap(earlier.clone());
-                    self.store.replace(earlier);
-                    self.ledger.replace_with(|it| Ledger { rollbacks: it.rollbacks + 1, ..Ledger::default() });
-                }
+                6 => self.roll_back().await,
                 _ => self.stop_a_gateway().await,
             }
         }
         self.is_over.set(true);
+    }
+
+    /// Half of the time, it waits for a deletion to be on its way.
+    async fn roll_back(&self) {
+        let Owner { rig: rig @ Rig { bucket, .. }, .. } = self.owners[0];
+        let earlier = Arc::new(bucket.files().fork());
+        self.pause([1, 10][rig.below(2)]).await;
+        let held = match ["DELETE objects", "DELETE changes"].get(rig.below(4)) {
+            Some(call) => timeout(20 * SECOND, bucket.trap(call, rig.below(4))).await.ok(),
+            None => None,
+        };
+        bucket.disarm();
+        bucket.swap(earlier.clone());
+        self.store.replace(earlier);
+        self.ledger.replace_with(|it| Ledger { rollbacks: it.rollbacks + 1, ..Ledger::default() });
+        drop(held);
     }
 
     async fn stop_a_gateway(&self) {

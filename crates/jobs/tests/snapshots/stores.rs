@@ -339,18 +339,22 @@ fn a_snapshot_that_fills_its_store_gives_the_room_back() {
 }
 
 #[test]
-#[should_panic(expected = "is missing")]
-fn a_snapshot_that_a_rollback_brings_back_during_its_sweep_is_whole() {
-    with_plain_vault(async |rig| {
-        take(rig, "nightly").await;
-        let (image, definitions) = (rig.bucket.files().fork(), rig.bucket.first_object().await);
-        let sweep = rig.bucket.trap(&format!("DELETE {definitions}"), 0);
-        let deletion = rig.must(&format!("DELETE {NIGHTLY}?wait_for_completion=false"), "").await;
-        let on_its_way = sweep.await.unwrap();
-        rig.bucket.swap(image.into());
-        on_its_way.send(Ok(())).unwrap();
-        rig.end_of(&deletion).await;
-        assert_eq!(rig.get(NIGHTLY).await["snapshots"][0]["state"], "SUCCESS");
-        assert_is_current(rig, "nightly").await;
+fn an_epoch_that_only_another_cluster_has_saved_needs_the_name_of_a_snapshot() {
+    with_backup(async |rig| {
+        for _ in 0..300 {
+            rig.must("PUT /shop/_doc/1", json!({})).await;
+        }
+        let mut body = as_copy();
+        body["epoch"] = rig.contents("shop").await.0.into();
+        await_listing(rig).await;
+        let ask = async |other: &Rig| {
+            other.must("PUT /_snapshot/vault", vault(json!({"continuous": true}))).await;
+            let has_a_log = async || other.get("/_snapshot/vault/_continuous").await["covered"][1].is_object();
+            other.until("it has a log of its own", has_a_log).await;
+            let (status, answer) = other.insist("POST /_snapshot/vault/_restore", &body.to_string()).await;
+            assert!(status == 400 && answer.to_string().contains("several clusters"), "{answer}");
+            remove_vault(other).await;
+        };
+        rig.with_neighbour(ask).await;
     });
 }

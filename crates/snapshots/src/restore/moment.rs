@@ -9,6 +9,9 @@ use epochal_model::{Epoch, IndexId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// The clocks of one cluster's gateways are taken to differ by no more.
+const MAX_SKEW: Time = 60_000;
+
 #[derive(Clone, Copy)]
 pub enum Moment {
     Epoch(Epoch),
@@ -62,6 +65,23 @@ impl Coverage {
         }
     }
 
+    /// Whether it had ended when another began.
+    fn precedes(&self, other: &Coverage) -> bool {
+        let Head { epoch, started, .. } = other.bases[0].head;
+        self.last.time <= started + if self.last.epoch < epoch { MAX_SKEW } else { 0 }
+    }
+
+    /// Tells a client how to get a moment from this part.
+    fn offer(&self, moment: Option<Moment>) -> String {
+        let base = self.bases.iter().map(|it| &it.head).rfind(|it| match moment {
+            Some(Moment::Epoch(epoch)) => it.epoch <= epoch,
+            Some(Moment::Time(time)) => it.started <= time,
+            None => true,
+        });
+        let (name, Segment { epoch, time, .. }) = (&base.expect("the moment is covered").name, &self.last);
+        format!("[{name}], whose log ends with epoch {epoch} at {}", iso(*time))
+    }
+
     async fn segment(&self, store: &Store, place: usize) -> Result<Segment> {
         store.required(&segment_path(&self.stream, self.afters[place])).await
     }
@@ -69,8 +89,14 @@ impl Coverage {
     /// Its last epoch, unless later ones were saved and lie behind a hole.
     async fn last_saved(&self, store: &Store) -> Result<Epoch> {
         let epoch = self.last.epoch;
-        // The listing of a folder may lack a segment that was written meanwhile.
-        if self.is_cut_short && store.sound_segment(&self.stream, epoch).await?.is_none() {
+        let is_cut_short = self.last.after < self.newest
+            && match store.sound_segment(&self.stream, epoch).await? {
+                // The listing of a folder may lack a segment that was written meanwhile. And one that has reached the store
+                // without its objects gets no successor, and was never saved.
+                Some(next) => next.after < self.newest && !store.has_all(next.objects()).await?,
+                None => true,
+            };
+        if is_cut_short {
             let how =
                 format!("is missing or cannot be read; to restore what comes before it, give the [epoch] {epoch}");
             return Err(store.damaged(&segment_path(&self.stream, epoch), how));
@@ -108,15 +134,21 @@ impl Coverage {
     }
 
     async fn origin(&self, store: &Store, epoch: Epoch) -> Result<Origin> {
-        let base = self.bases.iter().rfind(|it| it.head.epoch <= epoch).expect("the epoch is covered");
+        let mut bases = Vec::from_iter(self.bases.iter().filter(|it| it.head.epoch <= epoch));
+        let Head { name, uuid, .. } = &bases.last().expect("the epoch is covered").head;
+        bases.retain(|it| !self.hollow.contains_key(&it.head.uuid));
+        let Some(&base) = bases.last() else {
+            let mut failure = self.hollow[uuid].clone();
+            failure.reason += &format!("; to restore the indexes that do not need it, name the snapshot [{name}]");
+            return Err(failure);
+        };
         let Some(place) = self.afters.partition_point(|&after| after < epoch).checked_sub(1) else {
             return Ok(Origin::of(base));
         };
         let last = self.segment(store, place).await?;
         let is_exact = last.interior.as_ref().is_some_and(|it| it.is_exact);
         // Clients may delete their own snapshots at any time, whereas the retention waits for a restore.
-        let base =
-            self.bases.iter().rfind(|it| is_exact && it.head.epoch <= epoch && it.head.is_automatic()).unwrap_or(base);
+        let base = bases.into_iter().rfind(|it| is_exact && it.head.is_automatic()).unwrap_or(base);
         let first = self.afters.partition_point(|&after| after <= base.head.epoch) - 1;
         let log = (base.head.epoch < epoch).then(|| (self.stream.clone(), self.afters[first]));
         let (replaced, realiased) = last.interior.clone().map(|it| (it.replaced, it.realiased)).unwrap_or_default();
@@ -186,8 +218,8 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
             roots.manifests
         }
     };
-    let streams = store.streams().await?;
-    let all = Coverage::checked(store, &manifests, streams.clone()).await?;
+    // From a snapshot that is named, an index can be restored although another has lost objects.
+    let (all, streams) = Coverage::checked(store, &manifests, snapshot.is_none()).await?;
     let fitting = Vec::from_iter(all.iter().filter(|it| moment.is_none_or(|moment| it.covers(moment))));
     let Some(coverage) = fitting.last() else {
         let covered = if all.is_empty() {
@@ -210,6 +242,17 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
         return Err(refusal(
             "it has the logs of several clusters; name a snapshot to go on from, and an [epoch]".into(),
         ));
+    }
+    // Clones of one cluster have its id, and the same epochs. But no snapshot names the streams of both.
+    let is_rival = |other: &&&Coverage| {
+        let names_both = |it: &Manifest| it.head.is_base_of(&other.stream) && it.head.is_base_of(&coverage.stream);
+        !manifests.iter().any(names_both) && (matches!(moment, Some(Moment::Epoch(_))) || !other.precedes(coverage))
+    };
+    if let Some(rival) = fitting.iter().rfind(is_rival) {
+        let [one, other] = [rival, coverage].map(|it| it.offer(moment));
+        return Err(refusal(format!(
+            "it has the logs of several copies of one cluster; name a snapshot to go on from, and an [epoch]: {one}, or {other}"
+        )));
     }
     let epoch = match moment {
         None => coverage.last_saved(store).await?,

@@ -1,12 +1,12 @@
 //! Indexes that clients cannot reach, in backups and in restores.
 
 use super::*;
+use crate::operators::restorable::run;
 
 #[test]
 fn every_kind_of_backup_keeps_a_closed_index_and_its_routings() {
     let folder = TempDir::new().unwrap();
-    let single = Single::with_vault(folder.path(), json!({}));
-    let client = &single.client;
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
     write(client, 0..20);
     client.put("/shop/_alias/ann", json!({"routing": "7"})).ok();
     client.put("/shop/_mapping", json!({"_routing": {"required": true}})).ok();
@@ -17,14 +17,13 @@ fn every_kind_of_backup_keeps_a_closed_index_and_its_routings() {
     let defined = definition();
 
     let archive = folder.path().join("archive");
-    let run = |command| stdout(epochal().arg(command).arg(&archive).args(["--url", &client.url]).output().unwrap());
-    run("backup");
+    run("backup", &archive, client);
     take(client, "all");
     client.put(&format!("/_snapshot/vault/some?{WAIT}"), json!({"indices": "sh*"})).ok();
     for snapshot in [None, Some("all"), Some("some")] {
         client.delete("/shop").ok();
         match snapshot {
-            None => _ = run("restore"),
+            None => run("restore", &archive, client),
             Some(name) => _ = client.post(&format!("/_snapshot/vault/{name}/_restore?{WAIT}"), json!({})).ok(),
         }
         assert_eq!(client.get("/shop/_count").expect(400)["error"]["type"], "index_closed_exception");
@@ -37,8 +36,7 @@ fn every_kind_of_backup_keeps_a_closed_index_and_its_routings() {
 #[test]
 fn an_index_that_is_being_restored_takes_no_alias_and_no_point_in_time() {
     let folder = TempDir::new().unwrap();
-    let single = Single::with_vault(folder.path(), json!({}));
-    let client = &single.client;
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
     write(client, 0..500);
     take(client, "all");
     client.post("/_snapshot/vault/all/_restore?requests_per_second=0.01", renamed("copy")).ok();

@@ -181,9 +181,13 @@ fn send(client: &Client, index: &str, (method, path, body): &Request) -> bool {
     let joint = if path.contains('?') { '&' } else { '?' };
     let reply = client.send(method, &format!("{path}{joint}timeout=60s"), body);
     println!("{} {method} {path} {body}", reply.status);
-    // A write by a query says so with a 500 if a document no longer fits the mapping.
-    let is_misfit = reply.text.contains("stopped part of the way") && reply.text.contains("field [");
-    assert!(reply.status < 500 || is_misfit, "{reply:?}");
+    // A 400 would say that nothing was written. So if only some documents no longer fit the mapping, the answer is a 500.
+    let is_half_done = || {
+        let answer: Value = reply.text.parse().unwrap();
+        let are_misfits = |all: &Vec<Value>| !all.is_empty() && all.iter().all(|it| it["status"] == 400);
+        answer["updated"].as_u64() > Some(0) && answer["failures"].as_array().is_some_and(are_misfits)
+    };
+    assert!(reply.status < 500 || path.contains("/_update_by_query") && is_half_done(), "{reply:?}");
     reply.status < 300
 }
 

@@ -1,5 +1,6 @@
 //! Snapshots and continuous backups, in folders and in a real S3-compatible server.
 
+mod clones;
 mod closed;
 mod continuous;
 mod definitions;
@@ -26,8 +27,11 @@ struct Single {
 
 impl Single {
     fn start(flag: &str, path: &Path) -> Single {
-        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
-        let mut command = epochal();
+        Single::start_in(TempDir::new().unwrap(), flag, path)
+    }
+
+    fn start_in(dir: TempDir, flag: &str, path: &Path) -> Single {
+        let (ports, mut command) = (Ports::claim(), epochal());
         command.args(["serve", "--threads", "2", "--port", &ports.first.to_string(), "--dir"]).arg(dir.path());
         let process = Stopping(command.arg(flag).arg(path).stderr(Stdio::null()).spawn().unwrap());
         let client = Client::new(&format!("http://127.0.0.1:{}", ports.first));
