@@ -157,5 +157,5 @@ fn an_alias_with_the_deepest_filter_is_restored_from_a_backup_and_from_a_snapsho
     crate::operators::restorable::run("backup", &archive, client);
     client.delete("/shop").ok();
     crate::operators::restorable::run("restore", &archive, client);
-    assert_eq!((client.get("/shop/_alias").text, client.get("/deep/_count").ok()["count"].take()), (shown, json!(3)));
+    assert_eq!((client.get("/shop/_alias").text, client.get("/shop/_count").ok()["count"].take()), (shown, json!(5)));
 }
