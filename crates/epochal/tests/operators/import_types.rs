@@ -208,3 +208,45 @@ fn a_field_of_numbers_takes_one_that_ends_in_its_decimal_mark() {
     assert_eq!(count(&client, json!({"term": {"price": 8}})), 1);
     assert_eq!(count(&client, json!({"term": {"rank.keyword": "1."}})), 1);
 }
+
+fn create_shop(client: &Client, mappings: Value) {
+    client.delete("/shop?ignore_unavailable=true").ok();
+    client.put("/shop", json!({"mappings": mappings})).ok();
+}
+
+#[test]
+fn the_cells_inside_a_flat_object_stay_as_they_are_spelled() {
+    let server = Server::start();
+    let client = server.client();
+    let flat = json!({"type": "flat_object"});
+    let rule = json!({"match": "attrs", "mapping": flat});
+    for mappings in [json!({"properties": {"attrs": flat}}), json!({"dynamic_templates": [{"flat": rule}]})] {
+        create_shop(&client, mappings);
+        stdout(import(&client, "_id,attrs.power,attrs.firmware,attrs.coated\na,+1.50,13.11.2024,TRUE\n", &[]));
+        let attrs = json!({"power": "+1.50", "firmware": "13.11.2024", "coated": "TRUE"});
+        assert_eq!(client.get("/shop/_source/a").ok()["attrs"], attrs);
+        assert_eq!(count(&client, json!({"term": {"attrs.power": "+1.50"}})), 1);
+    }
+}
+
+#[test]
+fn every_field_that_indexes_a_column_has_a_say_in_how_it_is_read() {
+    let server = Server::start();
+    let client = server.client();
+    let integer = json!({"type": "integer"});
+    for fields in [
+        json!({"size": {"type": "keyword", "fields": {"n": integer}}}),
+        json!({"size": {"type": "float", "copy_to": "n"}, "n": integer}),
+    ] {
+        create_shop(&client, json!({"properties": fields}));
+        for file in ["sku,size\na,9.5\n", r#"{"size": 9.5}"#] {
+            assert!(complaint(import(&client, file, &[])).contains("--cut-fractions"), "{fields}");
+            stdout(import(&client, file, &["--cut-fractions"]));
+        }
+    }
+    let zip = json!({"type": "integer", "fields": {"raw": {"type": "keyword"}}});
+    let fields = json!({"zip": zip, "sold": {"type": "rank_feature"}, "by": {"type": "rank_features"}});
+    create_shop(&client, json!({"properties": fields}));
+    stdout(import(&client, "_id;zip;sold;by.post\na;01067;1.234,5;2.345,5\n", &[]));
+    assert_eq!(client.get("/shop/_source/a").ok(), json!({"zip": "01067", "sold": 1234.5, "by": {"post": 2345.5}}));
+}

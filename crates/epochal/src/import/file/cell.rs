@@ -3,13 +3,14 @@
 use super::date::{self, DateOrder};
 use super::number::{DecimalMark, Number};
 use anyhow::{Context, Result, bail, ensure};
-use std::io::Write;
 
 /// How the cells of a column become values.
 #[derive(Clone)]
 pub enum Conversion {
-    /// Only here is a mark such as `n/a` a value too.
+    /// Only in text is a mark such as `n/a` a value too.
     Text,
+    /// The same, where a field of whole numbers indexes it too.
+    TextWithoutFractions,
     Boolean,
     Number {
         mark: DecimalMark,
@@ -18,6 +19,8 @@ pub enum Conversion {
         must_be_whole: bool,
         /// It is the id too.
         keeps_spelling: bool,
+        /// A keyword or a text indexes it too, so it stays as it is spelled if a field of numbers reads that alike.
+        is_also_text: bool,
     },
     Date {
         order: DateOrder,
@@ -28,32 +31,37 @@ pub enum Conversion {
     OwnFormat,
 }
 
+const CUTS_A_FRACTION: &str = "has a fraction, which its field of whole numbers would cut off; create the index first, \
+    with a float, or give --cut-fractions";
+
 impl Conversion {
     /// The error goes on from the column's name.
     pub fn write(&self, cell: &str, json: &mut Vec<u8>) -> Result<()> {
         let bare = cell.trim();
         match self {
             Conversion::Text | Conversion::OwnFormat => serde_json::to_writer(json, cell)?,
+            Conversion::TextWithoutFractions => {
+                ensure!(!bare.parse::<f64>().is_ok_and(|it| it.is_finite() && it.fract() != 0.0), CUTS_A_FRACTION);
+                serde_json::to_writer(json, cell)?;
+            }
             Conversion::Boolean => match &*bare.to_ascii_lowercase() {
                 "true" | "t" | "yes" | "y" | "1" => json.extend(b"true"),
                 "false" | "f" | "no" | "n" | "0" => json.extend(b"false"),
                 _ => bail!("is neither true nor false: {bare:.64}"),
             },
-            Conversion::Number { mark, unit, must_be_whole, keeps_spelling } => {
+            Conversion::Number { mark, unit, must_be_whole, keeps_spelling, is_also_text } => {
                 // Such a cell as `8.` makes no column one of numbers, since it may be an ordinal. But a field of numbers takes it.
                 let whole = bare.strip_suffix(if *mark == DecimalMark::Point { '.' } else { ',' });
                 let whole = whole.and_then(|whole| Number::parse(whole, *mark)).filter(|it| !it.has_mark());
                 let number = Number::parse(bare, *mark).or(whole).filter(|it| it.unit.is_empty() || it.unit == unit);
                 let number = number.with_context(|| format!("is not a number: {bare:.64}"))?;
-                ensure!(
-                    !(*must_be_whole && number.has_fraction()),
-                    "has a fraction, which its field of whole numbers would cut off; create the index first, with a \
-                     float, or give --cut-fractions"
-                );
-                match must_be_whole.then(|| number.to_whole()).flatten() {
-                    _ if *keeps_spelling => serde_json::to_writer(json, cell)?,
-                    Some(whole) => write!(json, "{whole}")?,
-                    None => json.extend(number.to_json().as_bytes()),
+                ensure!(!(*must_be_whole && number.has_fraction()), CUTS_A_FRACTION);
+                let whole = must_be_whole.then(|| number.to_whole()).flatten();
+                let plain = whole.map_or_else(|| number.to_json(), |whole| whole.to_string());
+                let is_read_alike = plain != bare && plain.parse::<f64>() == bare.parse();
+                match *keeps_spelling || *is_also_text && is_read_alike {
+                    true => serde_json::to_writer(json, cell)?,
+                    false => json.extend(plain.as_bytes()),
                 }
             }
             Conversion::Date { .. } if date::is_iso(bare) => serde_json::to_writer(json, bare)?,

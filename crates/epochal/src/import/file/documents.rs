@@ -55,7 +55,11 @@ impl Fields<'_> {
         if let Some(&number) = self.numbers.get(path) {
             return Some(&mut self.profiles[number].1);
         }
-        if self.profiles.len() == MAX_FIELDS || path.len() > MAX_PATH_BYTES || self.mapping.slot(path) == Slot::Closed {
+        if self.profiles.len() == MAX_FIELDS
+            || path.len() > MAX_PATH_BYTES
+            || self.mapping.slot(path) == Slot::Closed
+            || self.mapping.is_member(path)
+        {
             return None;
         }
         self.numbers.insert(path.into(), self.profiles.len());

@@ -9,6 +9,10 @@ use epochal_model::{FieldKind, Pattern};
 use epochal_source::{Discovery, parse_mapping};
 use serde_json::{Map, Value, json};
 use std::fmt;
+use std::sync::LazyLock;
+
+static KEYWORD: LazyLock<Value> = LazyLock::new(|| json!({"type": "keyword"}));
+static FEATURE: LazyLock<Value> = LazyLock::new(|| json!({"type": "rank_feature"}));
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Type {
@@ -43,7 +47,7 @@ impl Type {
     pub fn like(name: &str) -> Option<Type> {
         match name {
             "byte" | "short" | "integer" | "unsigned_long" => Some(Type::Long),
-            "half_float" | "scaled_float" => Some(Type::Float),
+            "half_float" | "scaled_float" | "rank_feature" => Some(Type::Float),
             _ => Type::from_str(name, false).ok(),
         }
     }
@@ -97,7 +101,9 @@ impl Mapping {
     pub fn slot(&self, name: &str) -> Slot<'_> {
         let (mut object, mut is_closed) = (&self.json, name == "_id");
         for key in name.trim_end_matches('.').split('.') {
-            if !is_object(object) || is_off(&object["enabled"]) {
+            if let Some(member) = member_of(object) {
+                return Slot::Mapped(member);
+            } else if !is_object(object) || is_off(&object["enabled"]) {
                 return Slot::Closed;
             }
             is_closed = object.get("dynamic").filter(|_| name != "_id").map_or(is_closed, is_off);
@@ -110,17 +116,39 @@ impl Mapping {
         Slot::Mapped(object)
     }
 
+    /// Whether a name is a member of a `flat_object` or the like, which may have any number of them.
+    pub fn is_member(&self, name: &str) -> bool {
+        let mut around = name.match_indices('.').map(|(dot, _)| self.slot(&name[..dot]));
+        around.any(|slot| matches!(slot, Slot::Mapped(definition) if member_of(definition).is_some()))
+    }
+
+    /// The types that also index a field's values: those of its multi-fields, and of the mapped fields that it is copied to.
+    pub fn other_types(&self, definition: &Value) -> Vec<Type> {
+        let multi_fields =
+            |of: &Value| Vec::from_iter(of["fields"].as_object().into_iter().flat_map(Map::values).cloned());
+        let mut others = multi_fields(definition);
+        for target in copied_to(definition) {
+            if let Slot::Mapped(target) = self.slot(&target) {
+                others.extend(multi_fields(target).into_iter().chain([target.clone()]));
+            }
+        }
+        others.iter().filter_map(|other| Type::like(other["type"].as_str()?)).collect()
+    }
+
     /// What the dynamic templates make of a new field with values of some type.
     ///
     /// The gateways' own code matches them. It is given each as a keyword whose `ignore_above` is the template's number,
     /// since the real ones may need the index's analyzers, or refuse the specimen.
     pub fn template_for(&self, name: &str, kind: Type) -> Slot<'_> {
+        let is_flat = |real: &Value| real["type"] == "flat_object";
         let named = items(&self.json["dynamic_templates"]).filter_map(Value::as_object).flatten();
         let templates = Vec::from_iter(named.map(|(_, template)| template));
         let numbered = templates.iter().enumerate().map(|(number, &template)| {
             let mut numbered = template.clone();
             match (&template["mapping"], &mut numbered["mapping"]) {
-                (real, Value::Object(options)) if is_object(real) || real["type"] == "{dynamic_type}" => {
+                (real, Value::Object(options))
+                    if is_object(real) || is_flat(real) || real["type"] == "{dynamic_type}" =>
+                {
                     options.retain(|option, _| ["type", "enabled", "dynamic"].contains(&option.as_str()));
                 }
                 (_, mapping) => *mapping = json!({"type": "keyword", "ignore_above": number}),
@@ -141,6 +169,7 @@ impl Mapping {
         let mut discovery = Discovery::new(&schema);
         let change = discovery.read(kind.specimen(name).to_string().as_bytes()).ok().and_then(|()| discovery.finish());
         match change.as_ref().and_then(|change| change.fields.first()) {
+            Some(field) if field.flat && field.name != name => Slot::Mapped(&KEYWORD),
             Some(field) if field.kind == FieldKind::Keyword => {
                 Slot::Mapped(&templates[field.ignore_above.unwrap_or(0) as usize]["mapping"])
             }
@@ -204,6 +233,23 @@ fn show(gateways: &mut Gateways, index: &str, mut documents: Vec<Value>) -> Resu
         ensure!(documents.len() < sent, "nothing was imported, since {index} cannot map new fields now: {reason}");
     }
     Ok(())
+}
+
+/// The definition that stands for any member of a field whose members are not mapped one by one.
+fn member_of(definition: &Value) -> Option<&'static Value> {
+    match definition["type"].as_str()? {
+        "flat_object" => Some(&KEYWORD),
+        "rank_features" => Some(&FEATURE),
+        _ => None,
+    }
+}
+
+/// The fields in a definition's `copy_to`.
+pub fn copied_to(definition: &Value) -> Vec<String> {
+    match &definition["copy_to"] {
+        Value::String(target) => vec![target.clone()],
+        targets => serde_json::from_value(targets.clone()).unwrap_or_default(),
+    }
 }
 
 fn is_off(option: &Value) -> bool {

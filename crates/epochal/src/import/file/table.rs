@@ -140,7 +140,7 @@ impl<'a, R: Read> Table<'a, R> {
         let mut last: &[&str] = &[];
         for Column { name, keys, place, conversion } in &self.columns {
             let cell = decode(self.row.cell(*place), self.row.line)?;
-            let may_be_marked = !matches!(conversion, Conversion::Text);
+            let may_be_marked = !matches!(conversion, Conversion::Text | Conversion::TextWithoutFractions);
             if cell.is_empty() || may_be_marked && is_missing(cell.trim(), &self.body.options.missing) {
                 continue;
             }

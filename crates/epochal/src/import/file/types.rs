@@ -5,7 +5,7 @@
 use super::FileOptions;
 use super::cell::Conversion;
 use super::date::DateOrder;
-use super::mapping::{Mapping, Slot, Type};
+use super::mapping::{Mapping, Slot, Type, copied_to};
 use super::number::{DecimalMark, is_currency};
 use super::profile::{Dates, Numbers, Profile};
 use anyhow::{Result, bail, ensure};
@@ -110,6 +110,8 @@ struct Field<'a> {
     numbers: &'a Numbers,
     order: Option<DateOrder>,
     dates: &'a Dates,
+    /// Those that index its values besides its own.
+    other_types: &'a [Type],
 }
 
 impl<'a> Field<'a> {
@@ -142,13 +144,14 @@ impl<'a> Field<'a> {
             numbers: &profile.numbers[mark as usize],
             order,
             dates: &profile.dates[order.map_or(0, |order| order as usize)],
+            other_types: &[],
         }
     }
 
     fn choose(&self, mapping: &Mapping) -> Result<Choice> {
         let guess = || self.wanted.map_or_else(|| self.guess(), Ok);
         match mapping.slot(self.name) {
-            Slot::Mapped(definition) => self.as_defined(definition, None),
+            Slot::Mapped(definition) => self.as_defined(mapping, definition, None),
             // Nothing searches it by a type of ours, so whatever is in doubt can stay as it is spelled.
             Slot::Closed => {
                 let choice = guess().and_then(|kind| self.as_type(kind, false));
@@ -163,7 +166,7 @@ impl<'a> Field<'a> {
                     guess().or_else(|doubt| if is_settled || self.is_id { Ok(Type::Text) } else { Err(doubt) })?;
                 let are_slashed = self.dates.slashed == self.profile.values;
                 match template(kind) {
-                    Slot::Mapped(definition) => self.as_defined(definition, Some(kind.nearest_dynamic())),
+                    Slot::Mapped(definition) => self.as_defined(mapping, definition, Some(kind.nearest_dynamic())),
                     Slot::Closed => self.as_type(kind, false),
                     // A cluster gives dates with slashes a format of their own.
                     Slot::Open
@@ -178,7 +181,7 @@ impl<'a> Field<'a> {
     }
 
     /// For a field that the mapping or a template defines.
-    fn as_defined(&self, definition: &Value, to_map: Option<Type>) -> Result<Choice> {
+    fn as_defined(&self, mapping: &Mapping, definition: &Value, to_map: Option<Type>) -> Result<Choice> {
         let type_name = definition["type"].as_str().unwrap_or("object");
         let kind = Type::like(type_name);
         ensure!(
@@ -187,14 +190,10 @@ impl<'a> Field<'a> {
         );
         let choice = match kind {
             Some(Type::Date) if definition["format"].is_string() => self.choice(Type::Date, Conversion::OwnFormat),
-            Some(kind) => self.as_type(kind, true)?,
+            Some(kind) => Field { other_types: &mapping.other_types(definition), ..*self }.as_type(kind, true)?,
             None => self.choice(Type::Text, Conversion::Text),
         };
-        let copied_to = match &definition["copy_to"] {
-            Value::String(target) => vec![target.clone()],
-            targets => serde_json::from_value(targets.clone()).unwrap_or_default(),
-        };
-        Ok(Choice { type_name: type_name.into(), to_map, copied_to, ..choice })
+        Ok(Choice { type_name: type_name.into(), to_map, copied_to: copied_to(definition), ..choice })
     }
 
     /// The type that the values themselves suggest.
@@ -308,33 +307,43 @@ impl<'a> Field<'a> {
                         false => format!("even {fitting}; {} would read numbers", self.option(Type::Float)),
                     });
                 }
-                Conversion::Text
+                self.check_fractions_of_json(kind)?;
+                if self.must_be_whole(kind) { Conversion::TextWithoutFractions } else { Conversion::Text }
             }
             Type::Boolean => Conversion::Boolean,
             Type::Date => self.as_date(is_guessed, &mut remarks)?,
             Type::Long | Type::Float | Type::Double => self.as_number(kind, is_guessed, &mut remarks)?,
         };
         let missing = &self.profile.missing;
-        if missing.any() && !self.is_json && !matches!(conversion, Conversion::Text) {
+        if missing.any() && !self.is_json && !matches!(kind, Type::Text | Type::Keyword) {
             remarks.push(format!("{} missing, such as {missing}", missing.count));
         }
         Ok(Choice { remarks, ..self.choice(kind, conversion) })
     }
 
+    fn must_be_whole(&self, kind: Type) -> bool {
+        (kind == Type::Long || self.other_types.contains(&Type::Long)) && !self.options.cut_fractions
+    }
+
+    fn check_fractions_of_json(&self, kind: Type) -> Result<()> {
+        let fractions = &self.numbers.fractions;
+        ensure!(
+            !(self.is_json && self.must_be_whole(kind) && fractions.any()),
+            "has a fraction, {fractions}, which its field of whole numbers would cut off. Create the index first, \
+             with a float, or give --cut-fractions"
+        );
+        Ok(())
+    }
+
     fn as_number(&self, kind: Type, is_guessed: bool, remarks: &mut Vec<String>) -> Result<Conversion> {
-        let numbers @ Numbers { fractions, grouped, with_unit, with_other_unit, .. } = self.numbers;
+        let numbers @ Numbers { grouped, with_unit, with_other_unit, .. } = self.numbers;
         let as_text = self.option(Type::Text);
-        let must_be_whole = kind == Type::Long && !self.options.cut_fractions;
         if self.is_json {
             let with_comma = &self.profile.numbers[DecimalMark::Comma as usize].proof;
             if let Some(odd) = [with_unit, grouped, with_comma].into_iter().find(|it| it.any() && is_guessed) {
                 bail!("has {odd}, and JSON is stored as it is. Write plain numbers, or give {as_text} for a new field");
             }
-            ensure!(
-                !(must_be_whole && fractions.any()),
-                "has a fraction, {fractions}, which its field of whole numbers would cut off. Create the index first, \
-                 with a float, or give --cut-fractions"
-            );
+            self.check_fractions_of_json(kind)?;
             return Ok(Conversion::Text);
         }
         let is_proven = numbers.proof.any() || self.marks[self.mark as usize] && !self.marks[1 - self.mark as usize];
@@ -366,7 +375,13 @@ impl<'a> Field<'a> {
         remarks.extend(grouped.any().then(|| format!("{grouped} has thousands")));
         remarks.extend(numbers.odd_signs.any().then(|| format!("{} is negative", numbers.odd_signs)));
         remarks.extend((!unit.is_empty()).then(|| format!("without its {unit}")));
-        Ok(Conversion::Number { mark: self.mark, unit: unit.into(), must_be_whole, keeps_spelling: self.is_id })
+        Ok(Conversion::Number {
+            mark: self.mark,
+            unit: unit.into(),
+            must_be_whole: self.must_be_whole(kind),
+            keeps_spelling: self.is_id,
+            is_also_text: self.other_types.iter().any(|it| matches!(it, Type::Text | Type::Keyword)),
+        })
     }
 
     /// Whether what separates its digits in threes may be dropped. The decimal mark of other fields does not prove that, since
