@@ -321,7 +321,9 @@ impl<'a> Asked<'a> {
     fn member(&self, around: &[&Json], whole: &Sum) -> Result<(String, Json)> {
         let (kinds, parts) = self.answers(around);
         let mut sum = self.add_up(&parts, whole)?;
-        // Clients go by the type, so it must hold every key.
+        // Clients go by the type, so it must hold every key. An index that has none does not widen it, which would round them.
+        let with_keys = Vec::from_iter(kinds.iter().zip(&parts).filter(|it| !buckets(it.1).is_empty()).map(|it| *it.0));
+        let kinds = if with_keys.is_empty() { kinds } else { with_keys };
         let has_keywords = buckets(&sum).iter().any(|bucket| bucket["key"].is_string());
         let widest = ["sterms", "dterms", "ulterms", "lterms"].into_iter().skip(usize::from(!has_keywords));
         let kind = widest.chain(kinds.first().copied()).find(|kind| kinds.contains(kind));

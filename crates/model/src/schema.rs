@@ -420,6 +420,8 @@ pub enum FieldOption {
     CountsDistinctWords,
     /// The shingles of documents follow each reading, as those of searches do. Likewise given to new fields from version 9 on.
     FollowsReadings,
+    /// A point may be an object with a `geohash`, and with `IgnoreMalformed` its coordinates wrap round the world. Likewise given.
+    WrapsPoints,
 }
 
 impl Field {
@@ -502,16 +504,19 @@ impl Field {
 
     /// Adds those of the options of version 9 that apply to it. No document may have been indexed with it yet.
     pub fn give_rules_of_version_9(&mut self) {
-        use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies};
-        self.options.retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings));
+        use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies, WrapsPoints};
+        self.options.retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings | WrapsPoints));
         self.options.extend(self.has(&NoFrequencies).then_some(CountsDistinctWords));
         self.options.extend(matches!(self.variety(), Some(Variety::Shingles(_))).then_some(FollowsReadings));
+        self.options.extend((self.kind == FieldKind::GeoPoint).then_some(WrapsPoints));
     }
 
     /// Leaves only the options that a client has given.
     pub fn forget_present_rules(&mut self) {
-        use FieldOption::{CountsDistinctWords, EmptyIsNull, FollowsReadings, TakesDottedKeys};
-        self.options.retain(|it| !matches!(it, EmptyIsNull | TakesDottedKeys | CountsDistinctWords | FollowsReadings));
+        use FieldOption::{CountsDistinctWords, EmptyIsNull, FollowsReadings, TakesDottedKeys, WrapsPoints};
+        self.options.retain(|it| {
+            !matches!(it, EmptyIsNull | TakesDottedKeys | CountsDistinctWords | FollowsReadings | WrapsPoints)
+        });
     }
 
     /// Whether a path leads into it, and is passed over. See [`FieldOption::TakesDottedKeys`].

@@ -193,7 +193,7 @@ impl Calculation<'_> {
     fn of(&mut self, node: &Node) -> Option<Value> {
         match *node {
             Node::Constant(value) => Some(value),
-            Node::First(field, kind) => self.document.first_number(field).map(|number| decode(kind, number)),
+            Node::First(field, kind) => decode(kind, self.document.first_number(field)?),
             _ => self.of_any(node),
         }
     }

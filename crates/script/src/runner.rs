@@ -188,7 +188,11 @@ impl Runner {
 
     /// For a score, or a sort by numbers.
     pub fn number(&mut self, of: &mut dyn DocValues, score: f64) -> Result<f64, Error> {
-        self.run(of, score, |_, value| if value == Value::Void { Ok(0.0) } else { value.to_double() })
+        self.run(
+            of,
+            score,
+            |heap, value| if value == Value::Void { Ok(0.0) } else { rounded(heap, value)?.to_double() },
+        )
     }
 
     /// For a sort of either kind.
@@ -241,8 +245,8 @@ impl Runner {
                 out.push(match (wanted.kind, item) {
                     (FieldKind::Keyword, _) => Keyword(heap.printed(item)?),
                     (FieldKind::Long, Value::Long(whole) | Value::Date(whole, ..)) => Number(whole),
-                    (FieldKind::Long, _) => Number(as_metric(item)? as i64),
-                    _ => Number(number::from_f64(as_metric(item)?)),
+                    (FieldKind::Long, _) => Number(as_metric(rounded(heap, item)?)? as i64),
+                    _ => Number(number::from_f64(as_metric(rounded(heap, item)?)?)),
                 });
             }
             Ok(())
@@ -354,7 +358,12 @@ impl Machine<'_> {
                 heap.doc_values[start..].sort_unstable_by(|a, b| text(a).cmp(text(b)));
             }
             Some(&ScriptField { id, kind: Some(kind), .. }) => document.values.numbers(id, &mut |it| {
-                let value = if kind == FieldKind::Date { heap.date(it, Class::Zoned) } else { decode(kind, it) };
+                let value = match decode(kind, it) {
+                    _ if kind == FieldKind::Date => heap.date(it, Class::Zoned),
+                    Some(value) => value,
+                    None if heap.is_version_8 => Value::double(number::decode(kind, it)),
+                    None => Value::BigInteger(push_text(heap, &number::to_u64(it).to_string())),
+                };
                 heap.doc_values.push(value);
             }),
             Some(ScriptField { name, .. }) => {
@@ -431,22 +440,32 @@ fn as_metric(value: Value) -> Outcome<f64> {
 }
 
 fn push_keyword(heap: &mut Heap, keyword: &str) {
-    heap.doc_values.push(Value::Text(Span { start: heap.text.len() as u32, len: keyword.len() as u32 }, 0));
-    heap.text.push_str(keyword);
+    let keyword = push_text(heap, keyword);
+    heap.doc_values.push(Value::Text(keyword, 0));
 }
 
+fn push_text(heap: &mut Heap, text: &str) -> Span {
+    let span = Span { start: heap.text.len() as u32, len: text.len() as u32 };
+    heap.text.push_str(text);
+    span
+}
+
+/// A result that is wanted as a double may be a whole number of any size.
+fn rounded(heap: &mut Heap, value: Value) -> Outcome<Value> {
+    if let Value::BigInteger(digits) = value { heap.parse_number(crate::tree::Type::double, digits) } else { Ok(value) }
+}
+
+/// `None` for a whole number that no `long` can hold.
 #[inline]
-pub fn decode(kind: FieldKind, encoded: i64) -> Value {
-    match kind {
+pub fn decode(kind: FieldKind, encoded: i64) -> Option<Value> {
+    Some(match kind {
         FieldKind::Float | FieldKind::Double => Value::double(number::to_f64(encoded)),
-        FieldKind::UnsignedLong => {
-            i64::try_from(number::to_u64(encoded)).map_or(Value::double(number::decode(kind, encoded)), Value::Long)
-        }
+        FieldKind::UnsignedLong => Value::Long(number::to_u64(encoded).try_into().ok()?),
         FieldKind::Date => Value::Date(encoded, 0, Class::Zoned),
         FieldKind::Boolean => Value::Boolean(encoded != 0),
         FieldKind::GeoPoint => Value::Point(encoded),
         _ => Value::Long(encoded),
-    }
+    })
 }
 
 #[cfg(test)]

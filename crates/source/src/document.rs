@@ -1,7 +1,7 @@
 //! Walks a source alongside its schema, and finds the values of each mapped field.
 
 use crate::excerpt;
-use crate::geo::{from_text, parse_point};
+use crate::geo::{from_text, point_of};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{MAX_DEPTH, dynamic_name, is_metadata, type_name};
 use crate::path_hashes::PathHashes;
@@ -479,7 +479,7 @@ impl<V: Visitor> Walk<'_, V> {
         self.meter.charge(POINT_COST + POINT_BYTE_COST * text.len())?;
         let point = match Some(text).filter(|text| text.len() <= MAX_POINT_BYTES).map(Tree::parse_like_a_point) {
             Some(Ok(Json::Null)) => return Ok(()),
-            Some(Ok(json)) => parse_point(&json).map_err(|error| unfit(field, &error.reason)),
+            Some(Ok(json)) => point_of(field, &json).map_err(|error| unfit(field, &error.reason)),
             _ => Err(unfit(field, "its value is not a point")),
         };
         match point {

@@ -195,9 +195,14 @@ impl Compiler<'_> {
             Some(_) => field.name == name,
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
         };
-        let fields = self.schema.iter().filter(|(_, field)| (field.indexed || field.doc_values) && is_meant(field));
-        let fields = fields.filter(|(_, field)| self.is_in_scope(&field.name));
-        self.any_of(fields.map(|(field, _)| Query::Exists(field)).collect())
+        let fields = self.schema.iter().filter(|(_, field)| is_meant(field) && self.is_in_scope(&field.name));
+        let (known, unknown): (Vec<_>, Vec<_>) = fields.partition(|(_, field)| field.indexed || field.doc_values);
+        // OpenSearch finds such a field, though not one that is merely in the `_source`.
+        if let Some((_, stored)) = unknown.iter().find(|(_, field)| field.stored) {
+            let reason = format!("[exists] needs [doc_values] or [index] on [{}], which is only stored", stored.name);
+            return Err(Failure::misfit(reason));
+        }
+        self.any_of(known.into_iter().map(|(field, _)| Query::Exists(field)).collect())
     }
 
     pub(super) fn equal_to(&self, name: &str, searched: Searched, value: &Json) -> Result<Query> {

@@ -186,3 +186,20 @@ fn a_bad_query_names_its_fault() {
     }
     compiled(json!({"bool": {"must": {"match": {"title": "a ".repeat(MAX_CLAUSES)}}}}));
 }
+
+#[test]
+fn exists_does_not_take_a_field_that_is_only_stored_for_missing() {
+    let unindexed = |name, stored| epochal_model::Field {
+        indexed: false,
+        doc_values: false,
+        stored,
+        ..epochal_model::Field::new(name, epochal_model::FieldKind::Keyword)
+    };
+    let schema =
+        Schema { fields: [unindexed("file.data", true), unindexed("note", false)].into(), ..Schema::default() };
+    let exists = |field| compile(&schema, json!({"exists": {"field": field}}), Meter::unlimited());
+    assert!(exists("note").is_ok());
+    for field in ["file.data", "file"] {
+        assert!(format!("{:?}", exists(field)).contains("[file.data]"), "{field}");
+    }
+}

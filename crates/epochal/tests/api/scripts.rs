@@ -192,3 +192,17 @@ fn a_conditional_knows_that_a_score_is_a_double_and_nothing_of_a_value() {
     let length = &answer["aggregations"]["lengths"]["buckets"][0]["key"];
     assert_eq!((&answer["hits"]["max_score"], length), (&json!(3.5), &json!("3")));
 }
+
+#[test]
+fn a_script_keeps_unsigned_longs_apart_that_one_double_stands_for() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop", json!({"mappings": {"properties": {"seller": {"type": "unsigned_long"}}}})).ok();
+    let sellers = [u64::MAX - 1, u64::MAX];
+    client.post_lines("/shop/_bulk", sellers.iter().flat_map(|it| [json!({"index": {}}), json!({"seller": it})])).ok();
+    let script = json!({"script": "doc['seller'].value"});
+    let found = client.post("/shop/_search", json!({"aggs": {"by": {"terms": script}, "most": {"max": script}}})).ok();
+    let buckets = sellers.map(|seller| json!({"key": seller.to_string(), "doc_count": 1}));
+    assert_eq!(found["aggregations"]["by"]["buckets"], json!(buckets));
+    assert_eq!(found["aggregations"]["most"]["value"], u64::MAX as f64);
+}

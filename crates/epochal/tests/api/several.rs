@@ -186,3 +186,13 @@ fn histograms_have_the_empty_buckets_between_the_indexes_and_can_be_keyed() {
         assert_same_facet(&server.client(), json!({"nested": {"path": "offers"}, "aggs": {"b": of_offers}}));
     }
 }
+
+#[test]
+fn an_index_of_doubles_that_has_no_bucket_rounds_no_key() {
+    let server = Server::start();
+    let client = server.client();
+    let orders = [1, 2, 2].map(|last| json!({"order": (1_i64 << 62) + last}));
+    let parts = [(json!({"order": "double"}), vec![json!({})]), (json!({"order": "long"}), orders.into())];
+    load(&client, json!({"order": "long"}), &parts);
+    assert_same_facet(&client, json!({"terms": {"field": "order"}}));
+}
