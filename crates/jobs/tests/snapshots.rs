@@ -3,6 +3,7 @@
 mod chaos;
 mod global_state;
 mod history;
+mod pins;
 mod stops;
 mod stores;
 mod sweeps;

@@ -315,7 +315,8 @@ fn storm(seed: u64) -> u64 {
                     match rpc.call(&peer, &Note(number)).await {
                         Ok(reply) => assert_eq!(reply, !number),
                         Err(Error::NotSent(_) | Error::Refused(_)) => unhandled.lock().push(number),
-                        Err(Error::Lost(_) | Error::TooLarge) => {}
+                        Err(Error::Lost(_)) => {}
+                        Err(Error::TooLarge) => panic!("a reply of one number was taken for too large"),
                     }
                 }
             };

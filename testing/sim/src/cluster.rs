@@ -98,7 +98,7 @@ struct State {
     forgetful: BTreeSet<usize>,
     /// Nodes that are not part of the cluster: spares, and those that have been removed.
     off: BTreeSet<usize>,
-    /// Nodes that the operator has at some time asked to have removed. No other may leave.
+    /// Nodes that the operator has asked to have removed, and was not refused. No other may leave.
     dismissed: BTreeSet<usize>,
     /// The builds that have been installed since the founding.
     builds: BTreeMap<usize, Supported>,
@@ -274,8 +274,13 @@ impl Cluster {
         self.strike(node).kill();
     }
 
-    pub(crate) fn dismiss(&self, node: usize) {
-        self.state.lock().dismissed.insert(node);
+    /// Lets a node leave, and tells whether that is news.
+    pub(crate) fn dismiss(&self, node: usize) -> bool {
+        self.state.lock().dismissed.insert(node)
+    }
+
+    pub(crate) fn retain(&self, node: usize) {
+        self.state.lock().dismissed.remove(&node);
     }
 
     fn has_left(&self, node: usize) -> bool {

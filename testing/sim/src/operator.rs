@@ -2,7 +2,7 @@
 
 use crate::coverage::{self, Landmark};
 use crate::{Cluster, Simulation};
-use epochal_model::{Error, Order, ReplicaSet, Roles, Status};
+use epochal_model::{Error, ErrorKind, Order, ReplicaSet, Roles, Status};
 use std::num::NonZeroU32;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,8 +19,12 @@ impl Cluster {
 
     /// Has a node drained. It is switched off once it has been removed. `None` if the gateway does not answer.
     pub async fn remove(&self, gateway: usize, node: usize) -> Option<Result<(), Error>> {
-        self.dismiss(node);
-        self.order(gateway, Order::Remove(vec![self.shape.members[node].name.clone()])).await
+        let is_first = self.dismiss(node);
+        let outcome = self.order(gateway, Order::Remove(vec![self.shape.members[node].name.clone()])).await;
+        if is_first && matches!(&outcome, Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown) {
+            self.retain(node);
+        }
+        outcome
     }
 
     /// Sets the delay after which a silent node's replicas are rebuilt elsewhere.

@@ -53,6 +53,16 @@ impl Timeline {
             .collect()
     }
 
+    /// The latest moment from which no node was out of action for so long, all before `end`. Zero if there is none.
+    pub fn start_of_last_calm(&self, length: Duration, end: Duration) -> Duration {
+        let outages = self.periods.iter().rev().filter(|period| period.trouble == Trouble::Out);
+        let (mut start, mut end) = (end.saturating_sub(length), end);
+        while let Some(outage) = outages.clone().find(|outage| outage.from < end && start < outage.until) {
+            (start, end) = (outage.from.saturating_sub(length), outage.from);
+        }
+        start
+    }
+
     /// Whether, within a span, the cuts left a moment for a request and then one for its reply.
     pub fn allows_exchange(&self, asker: usize, peer: usize, span: &RangeInclusive<Duration>) -> bool {
         let cuts = |from, to| self.periods.iter().filter(move |s| (s.trouble, s.node) == (Trouble::Unheard(to), from));

@@ -38,8 +38,7 @@ impl Client {
 
     fn with_tls(url: &str, tls: TlsConfig) -> Client {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls);
-        let agent = config.timeout_global(Some(Duration::from_secs(30))).build().into();
-        Client { url: url.into(), agent, headers: Vec::new() }
+        Client { url: url.into(), agent: config.build().into(), headers: Vec::new() }
     }
 
     /// A client that also sends this header.
@@ -90,11 +89,18 @@ impl Client {
             request = request.header("Content-Type", "application/json");
         }
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(name, value));
-        let (head, mut body) = self.agent.run(request.body(body.as_ref())?)?.into_parts();
+        let request = self.agent.configure_request(request.body(body.as_ref())?).timeout_global(Some(patience(path)));
+        let (head, mut body) = self.agent.run(request.build())?.into_parts();
         let text = body.with_config().limit(u64::MAX).read_to_string()?;
         let json = serde_json::from_str(&text).unwrap_or_default();
         Ok(Reply { status: head.status.as_u16(), headers: head.headers, text, json })
     }
+}
+
+/// How long to wait for an answer. That is longer than any `timeout` in seconds that the URL asks for.
+fn patience(path: &str) -> Duration {
+    let asked = path.split(['?', '&']).find_map(|it| it.strip_prefix("timeout=")?.strip_suffix('s')?.parse().ok());
+    Duration::from_secs(asked.map_or(0, |seconds: u64| seconds.min(600) + 5).max(30))
 }
 
 impl Reply {

@@ -7,7 +7,7 @@ use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
 use crate::timeline::{Timeline, Trouble};
 use crate::workload::is_failure;
-use epochal_model::{Error, ErrorKind, Term};
+use epochal_model::{Error, ErrorKind, IndexId, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::DisksFull) {
             let is_write = matches!(call.question, Question::Write(_) | Question::WriteAside(_));
             promise!(is_write, number, call, "something other than a write was refused for want of room");
-            let cramped = timeline.ever(Trouble::ShortOfSpace, &(Duration::ZERO..=*finished));
+            let cramped = lately_cramped(&timeline, call, *finished);
             let zones = BTreeSet::from_iter(cramped.iter().map(|&node| &cluster.shape.members[node].zone));
             promise!(zones.len() > 1, number, call, "a write was refused, though disks had room");
             coverage::note(Landmark::DisksFull);
@@ -75,10 +75,15 @@ fn is_spared(cluster: &Cluster, gateway: usize, out: &BTreeSet<usize>) -> bool {
     !out.contains(&gateway) && out.iter().all(|node| zone.contains(node))
 }
 
+/// The nodes whose disks may still be taken for full. A calm spell is enough for the cluster to learn that they have room.
+fn lately_cramped(timeline: &Timeline, call: &Call, finished: Duration) -> BTreeSet<usize> {
+    timeline.ever(Trouble::ShortOfSpace, &(timeline.start_of_last_calm(MAX_PIN_REFUSAL, call.sent)..=finished))
+}
+
 /// New pins are refused while the open ones press on any one replica's space, and for a while in log time, which any
 /// fault may hold up.
 fn may_lack_room_for_pin(timeline: &Timeline, call: &Call, finished: Duration) -> bool {
-    let was_cramped = !timeline.ever(Trouble::ShortOfSpace, &(Duration::ZERO..=finished)).is_empty();
+    let was_cramped = !lately_cramped(timeline, call, finished).is_empty();
     let was_calm = timeline.ever(Trouble::Out, &(call.sent.saturating_sub(MAX_PIN_REFUSAL)..=finished)).is_empty();
     matches!(call.question, Question::OpenPin(..)) && was_cramped && !was_calm
 }
@@ -88,15 +93,26 @@ fn may_be_shed(call: &Call) -> bool {
     matches!(call.question, Question::Read { .. } | Question::Write(_))
 }
 
-/// How many placements of a term may have taken effect before a call was answered.
-fn placements_before(history: &History, call: &Call, term: &Term) -> usize {
+/// How many placements of a term may have been unsettled before a call was answered: those that the last fresh read before
+/// it showed, and those that may have taken effect since.
+fn placements_before(history: &History, call: &Call, index: IndexId, term: &Term) -> usize {
+    let shown = history.calls.iter().rev().find_map(|other| match (&other.question, &other.reply) {
+        (Question::Read { pin: None, .. }, Some((answered, Ok(Answer::Read(read)))))
+            if *answered < call.sent && !read.stale && read.value.index.id == index =>
+        {
+            Some((other.sent, read.value.index.split(term).map_or(0, |split| split.unsettled())))
+        }
+        _ => None,
+    });
+    let (since, unsettled) = shown.unwrap_or_default();
     let may_count = |other: &&Call| match &other.reply {
         Some((_, Err(error))) => error.kind == ErrorKind::OutcomeUnknown,
-        _ => true,
+        Some((answered, Ok(_))) => *answered >= since,
+        None => true,
     };
     let places_it = |other: &&Call| matches!(&other.question, Question::PlaceTerm(_, placed, _) if placed == term);
     let is_earlier = |other: &&Call| call.reply.as_ref().is_some_and(|(answered, _)| other.sent < *answered);
-    history.calls.iter().filter(is_earlier).filter(places_it).filter(may_count).count()
+    unsettled + history.calls.iter().filter(is_earlier).filter(places_it).filter(may_count).count()
 }
 
 /// Whether these errors were right is checked along with the pins, the keys and the side index.
@@ -105,8 +121,8 @@ fn is_expected(history: &History, call: &Call, error: &Error) -> bool {
         (Question::Read { pin: Some(_), .. }, ErrorKind::PinMissing) => true,
         (Question::Read { lookup, .. }, ErrorKind::IndexNotFound) => lookup.index != MAIN_INDEX,
         (Question::Write(request), ErrorKind::KeyReused) => request.misuses_key,
-        (Question::PlaceTerm(_, term, _), ErrorKind::IllegalArgument) => {
-            placements_before(history, call, term) >= MAX_UNSETTLED
+        (Question::PlaceTerm(index, term, _), ErrorKind::IllegalArgument) => {
+            placements_before(history, call, *index, term) >= MAX_UNSETTLED
         }
         _ => false,
     }
