@@ -9,8 +9,7 @@ An independent test of [tenures](../repair/one-process-for-a-seat.md) and of [mo
 | The last survivor dropped out when the member with the vacant seat returned. | Recovery made a claim to one peer alone, before it knew whether the other's seat was vacant. | It looks for the vacancy first. | `returning_member_unseats_the_last_survivor.py` |
 | An old machine took the seat of a successor that had paused, while the third member was down. | The same. | The same. | `turned_away_machine_unseats_a_paused_member.py` |
 
-The model has no vacant seats, and its fences arrive at once, so it showed none of them. A recovery beside a vacant seat now fetches the log twice.
+The model had no vacant seats, and its fences arrive at once, so it showed none of them. A recovery beside a vacant seat now fetches the log twice.
+The first has a quick test too, `a_process_that_once_took_its_place_back_does_not_pass_for_a_later_successor`, which loses an acknowledged index if the fix is taken out.
 
-## What is open
-
-A member with an empty disk takes another cluster's tenures for those of a successor, as `old_clusters_member_stops_a_founding.py` shows. No fix was tried. It should doubt its own by an envelope only once it knows its cluster.
+Two more outages, [of a vacant seat](v9-one-bad-link-kept-a-seat-vacant.md) and [of a founding](v9-an-old-clusters-member-stopped-a-founding.md), led to a simpler design.

@@ -71,7 +71,7 @@ def set_up(client):
 
 def await_version_8(client):
     status = client.call("version", "GET", "/_epochal/status", keep_answer=lambda answer: {"cluster_version": answer["cluster_version"]})
-    if status["status"] != 200 or status["answer"]["cluster_version"] < 8:
+    if status["status"] != 200 or (status["answer"]["cluster_version"] or 0) < 8:
         return time.sleep(0.5)
     aliases = [{"add": {"index": "market", "alias": alias, "filter": filter}} for alias, filter in FILTERS.items()]
     for request in [("PUT", "/market/_settings", {"index.changes": "both"}), ("POST", "/_aliases", {"actions": aliases}),

@@ -68,6 +68,8 @@ pub enum Obstacle {
     SeatTaken(usize),
     /// This replica's disk is empty, and the process that answers for this peer is not the last that has held its seat.
     NotTheHolder(usize),
+    /// This replica is new at its address, which its peers cannot record while this one's seat is vacant.
+    NewBesideVacancy(usize),
     /// No replica has any state, and this one may not found a cluster.
     NotFounded,
     /// Two replicas have lost their disks, and with them whatever they had committed without this one.
@@ -124,9 +126,9 @@ impl Context {
     }
 
     /// See [`Holders::learn`].
-    pub fn learn(&self, from: usize, told: Tenures, is_claim: bool) {
+    pub fn learn(&self, told: Tenures) {
         if told != self.holders().known {
-            self.holders.send_modify(|holders| holders.learn(self.config.me, from, told, is_claim));
+            self.holders.send_modify(|holders| holders.learn(self.config.me, told));
         }
     }
 

@@ -43,9 +43,7 @@ impl<S: StateMachine> Inbox<S> {
             if context.is_other(fence.from)
                 && **context.rpc.resolve(&context.config.peers[fence.from]).address() == *fence.address
             {
-                if !context.holders().is_outdone(fence.from, fence.tenures.0) {
-                    context.learn(fence.from, fence.tenures.0, true);
-                }
+                context.holders.send_modify(|holders| holders.grant(context.config.me, fence.tenures.0));
                 let _ = fences.send(Event::Fence(fence, reply));
             }
             async { done.await.ok() }
@@ -95,6 +93,5 @@ fn with_holders(context: &Context, report: Report) -> Report {
     }
     let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
     let takes_back = Since(context.takes_back());
-    let seating = Since(*context.seating.borrow());
-    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, seating, ..report }
+    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, ..report }
 }

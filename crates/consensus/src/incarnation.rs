@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::{error, warn};
 
 use crate::applier::Applier;
-use crate::context::{Config, Context, Standing};
+use crate::context::{Config, Context, Obstacle, Standing};
 use crate::disk::Disk;
 use crate::image::{Ballot, Image};
 use crate::inbox::Inbox;
@@ -64,7 +64,7 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     // Our own disk may lack the registration by which the place was taken back.
     check_place::<S>(context, &own, context.config.takes_back)?;
-    context.holders.send_modify(|holders| holders.remember(own.ballot.tenures.0));
+    context.learn(own.ballot.tenures.0);
     let own = known.insert(own);
 
     // What the disk had may be out of date, so it is only what we offer the peers until we have heard from them.
@@ -82,6 +82,8 @@ async fn live<S: StateMachine>(
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
         // its disk, and recover from our predecessor and the other without ever hearing of us.
         context.publish(Standing::Recovering);
+        let vacant = image.seating().0.excluded().filter(|&seat| seat != me);
+        context.obstacle.send_replace(vacant.map(Obstacle::NewBesideVacancy));
         // A peer with an empty disk waits until we hold our seat.
         let mut holders = context.holders.subscribe();
         let news = async {

@@ -6,7 +6,7 @@
 //! has ended cannot hear it, and so a fence that arrives late costs the living no more than a few lost messages.
 //!
 //! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So an envelope
-//! must also be from the latest [tenure](crate::tenure) of its seat.
+//! must also have the latest [tenures](crate::tenure).
 
 use epochal_compat::Since;
 use futures::future::BoxFuture;
@@ -17,7 +17,7 @@ use raft::eraftpb::{self, MessageType};
 use crate::context::Context;
 use crate::lag::Lag;
 use crate::seating::{Contact, Seating};
-use crate::tenure::Tenure;
+use crate::tenure::{Holders, Tenure};
 use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
 use crate::wire::{Envelope, Message, raft_id};
 
@@ -76,25 +76,23 @@ impl<'a> Links<'a> {
         if !self.context.is_other(from) {
             return false;
         }
-        let me = self.context.config.me;
-        if told.0[me] != self.tenure {
-            self.context.holders.send_modify(|holders| holders.doubt(me, from, told));
-            return false;
-        }
-        self.context.learn(from, told, false);
-        if told.0[from] != self.context.holders().known.0[from] {
-            return false;
-        }
         let tickets = &mut self.tickets[from];
-        tickets.held = envelope.issued;
-        let valid = envelope.held == tickets.issued;
-        if valid {
-            self.heard_at[envelope.from] = Some(self.ticks);
-            self.hearsay[self.context.third(envelope.from)] = envelope.third.0;
-        } else {
-            self.post(envelope.from, Vec::new());
+        // It may be from anybody, even from another cluster, so nothing of it is kept.
+        if envelope.held != tickets.issued {
+            self.post_showing(envelope.issued, from, Vec::new());
+            return false;
         }
-        valid
+        let is_new = std::mem::replace(&mut tickets.held, envelope.issued) != envelope.issued;
+        self.context.learn(told);
+        if is_new {
+            self.post(from, Vec::new());
+        }
+        let agrees = self.context.holders() == Holders { known: told, own: Some(self.tenure) };
+        if agrees {
+            self.heard_at[from] = Some(self.ticks);
+            self.hearsay[self.context.third(from)] = envelope.third.0;
+        }
+        agrees
     }
 
     /// Now and then exchanges tickets, so that two followers have each other's by the time that they need an election.
@@ -164,13 +162,18 @@ impl<'a> Links<'a> {
     }
 
     fn post(&mut self, peer: usize, messages: Vec<Message>) {
+        self.post_showing(self.tickets[peer].held, peer, messages);
+    }
+
+    fn post_showing(&mut self, held: u64, peer: usize, messages: Vec<Message>) {
+        let Some(envelope) = self.envelope(peer, messages) else { return };
         // Raft repeats whatever matters, so the reply is only timed.
-        let call = self.context.rpc.call(&self.context.config.peers[peer], &self.envelope(peer, messages));
+        let call = self.context.rpc.call(&self.context.config.peers[peer], &Envelope { held, ..envelope });
         self.lags[peer].time(call, self.ticks);
     }
 
     fn transfer(&mut self, peer: usize, snapshot: &eraftpb::Message) {
-        let envelope = self.envelope(peer, Vec::from_iter(Message::from_raft(snapshot)));
+        let Some(envelope) = self.envelope(peer, Vec::from_iter(Message::from_raft(snapshot))) else { return };
         let call = self.context.rpc.call_bulk(&self.context.config.peers[peer], &envelope);
         self.transfers.push(Box::pin(async move {
             match call.await {
@@ -180,18 +183,17 @@ impl<'a> Links<'a> {
         }));
     }
 
-    fn envelope(&self, peer: usize, messages: Vec<Message>) -> Envelope {
+    /// `None` if our tenure has just ended, since the list would pass us off as our successor.
+    fn envelope(&self, peer: usize, messages: Vec<Message>) -> Option<Envelope> {
         let Tickets { issued, held } = self.tickets[peer];
-        let mut tenures = self.context.holders().known;
-        // We may just have heard of a successor.
-        tenures.0[self.context.config.me] = self.tenure;
-        Envelope {
+        let Holders { known, own } = self.context.holders();
+        (own == Some(self.tenure)).then(|| Envelope {
             from: self.context.config.me,
             held,
             issued,
             messages,
             third: Since(self.told[self.context.third(peer)]),
-            tenures: Since(tenures),
-        }
+            tenures: Since(known),
+        })
     }
 }

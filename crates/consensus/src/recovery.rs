@@ -148,13 +148,7 @@ struct Heard {
 /// Makes both rounds, with every peer but `absent`.
 async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, absent: Option<usize>) -> Heard {
     let (me, survey) = (context.config.me, Survey { last: own.last() });
-    // Without the third member, as its seat is vacant or an operator says so, we have nothing but a peer's own word.
-    let is_sole_peer = |report: &Report| {
-        absent.is_some_and(|seat| absent == context.config.absent || report.seating.0 == Seating::Vacant(seat))
-    };
-    let learn = |reports: &BTreeMap<usize, Report>| {
-        reports.iter().for_each(|(&peer, it)| context.learn(peer, it.holders().known, is_sole_peer(it)));
-    };
+    let learn = |reports: &BTreeMap<usize, Report>| reports.values().for_each(|it| context.learn(it.holders().known));
     let fence = |tenures| Fence { from: me, address: context.rpc.address().to_string(), tenures: Since(tenures) };
     let mut has_fenced = false;
     loop {
@@ -174,7 +168,8 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
                 sleep(PAUSE_AFTER_SURVEY).await;
                 continue;
             }
-            context.holders.send_modify(|it| it.claim(me, is_numbered.then(|| context.host.random() as u32)));
+            let nonce = is_numbered.then(|| context.host.random() as u32);
+            context.holders.send_modify(|it| it.claim(me, nonce, context.host.wall_clock()));
             continue;
         };
         let (fenced, _) = ask(context, own, successors, absent, &fence(known)).await;

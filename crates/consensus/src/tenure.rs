@@ -1,13 +1,17 @@
 //! Gives each seat to one process at a time, though a machine that was replaced under its own address may still run.
 //!
-//! A process claims a *tenure* of its seat with the fences of its recovery, and takes part only if both surveys show that the
-//! claim still stands. It numbers that above all that its peers know of, so a fence of the dead that arrives late ousts nobody.
-//! Two members work together, in Raft or to make a read fresh, only if each knows the other's tenure for the latest.
+//! Each member has a list of the latest *tenure* of every seat. It is in its ballot, and in all that it says to a peer. A process
+//! holds its seat for as long as the list has its tenure, and two members work together only if their lists agree.
 //!
-//! Whatever members say to each other has all three tenures, and so have their ballots. So one that has restarted, or whose seat
-//! was vacant, learns of a successor from its other peer. A process that began before cluster version 9 has tenure zero.
+//! A process that recovers puts a higher tenure of its own in the list, and takes part once its surveys show that in its peers'
+//! lists. So each list follows from an earlier one, and **of two lists the later wins,** whoever tells it.
 //!
-//! `testing/spec/src/succession.rs` is the model.
+//! Lists can fork, since claims cross, and a peer forgets one that it had not saved. **Where they have forked, each seat on which they
+//! differ goes to nobody,** and is claimed anew. So no list ever pairs two tenures whose holders recovered unaware of each other.
+//!
+//! A process that began before cluster version 9 has tenure zero. `testing/spec/src/succession.rs` is the model.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +19,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
     number: u64,
-    /// Tells apart two processes that have chosen the same number.
+    /// Tells apart two processes that have chosen the same number. Theirs are even.
     nonce: u32,
 }
 
@@ -28,49 +32,54 @@ impl Tenure {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenures(pub [Tenure; 3]);
 
+impl Tenures {
+    fn follows(self, earlier: Tenures) -> bool {
+        self.0.into_iter().zip(earlier.0).all(|(it, earlier)| it == earlier || it.number > earlier.number)
+    }
+
+    fn merge(self, other: Tenures) -> Tenures {
+        if self.follows(other) {
+            self
+        } else if other.follows(self) {
+            other
+        } else {
+            Tenures(std::array::from_fn(|seat| match (self.0[seat], other.0[seat]) {
+                (one, other) if one == other => one,
+                (one, other) => Tenure { number: one.number.max(other.number).saturating_add(1), ..Tenure::NOBODY },
+            }))
+        }
+    }
+}
+
 /// What a process knows of who holds the seats.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holders {
     pub known: Tenures,
-    /// `None` until it has made a claim, and once that has fallen.
+    /// `None` until it has made a claim, and once that has left the list.
     pub own: Option<Tenure>,
 }
 
 impl Holders {
-    /// Takes in what a disk has saved.
-    pub fn remember(&mut self, saved: Tenures) {
-        for (known, saved) in self.known.0.iter_mut().zip(saved.0) {
-            if saved.number > known.number {
-                *known = saved;
-            }
+    /// Takes in the list of a peer or of the disk.
+    pub fn learn(&mut self, me: usize, told: Tenures) {
+        self.known = self.known.merge(told);
+        self.own.take_if(|own| *own != self.known.0[me]);
+    }
+
+    /// Takes in the list of a fence, unless it has forked. Its sender may be dead, and one that lives finds the fork in its survey.
+    pub fn grant(&mut self, me: usize, claimed: Tenures) {
+        if claimed.follows(self.known) {
+            self.learn(me, claimed);
         }
-    }
-
-    /// Takes in what a peer has told. Its word for its own tenure counts only if it `is_claim`. Otherwise it might bring back a
-    /// claim that both of its peers have forgotten, and lack what they have since decided with another machine.
-    pub fn learn(&mut self, me: usize, from: usize, mut told: Tenures, is_claim: bool) {
-        self.doubt(me, from, told);
-        if !is_claim {
-            told.0[from] = Tenure::default();
-        }
-        self.remember(told);
-    }
-
-    /// Whether another claim has beaten a peer's, whose fence may then be as old as any.
-    pub fn is_outdone(&self, from: usize, Tenures(told): Tenures) -> bool {
-        told[from] != self.known.0[from] && told[from].number <= self.known.0[from].number
-    }
-
-    /// Gives our tenure up if a peer knows of a successor, or has recovered without hearing of us.
-    pub fn doubt(&mut self, me: usize, from: usize, Tenures(told): Tenures) {
-        let is_stranger = told[from].number > self.known.0[from].number;
-        self.own.take_if(|own| told[me] != *own && (told[me].number >= own.number || is_stranger));
     }
 
     /// Chooses a tenure, unless we have one. Without a `nonce` that is zero, which no peer takes once it knows of another.
-    pub fn claim(&mut self, me: usize, nonce: Option<u32>) {
+    ///
+    /// The wall clock puts it above our seat's forgotten claims too. A list with one of those could pass for a later one, and hide a fork.
+    pub fn claim(&mut self, me: usize, nonce: Option<u32>, wall_clock: Duration) {
         if self.own.is_none() {
-            let tenure = nonce.map(|nonce| Tenure { number: self.known.0[me].number + 1, nonce });
+            let number = self.known.0[me].number.saturating_add(1).max(wall_clock.as_millis() as u64);
+            let tenure = nonce.map(|nonce| Tenure { number, nonce: nonce << 1 });
             self.known.0[me] = tenure.unwrap_or(self.known.0[me]);
             self.own = Some(tenure.unwrap_or_default()).filter(|&own| own == self.known.0[me]);
         }
@@ -83,17 +92,19 @@ mod tests {
 
     fn claimant(seat: usize, nonce: u32, peer: &Holders) -> Holders {
         let mut holders = Holders { known: peer.known, own: None };
-        holders.claim(seat, Some(nonce));
+        holders.claim(seat, Some(nonce), Duration::ZERO);
         holders
     }
 
     #[test]
     fn late_messages_of_a_dead_process_do_not_shut_out_the_living_one() {
         let mut peer = claimant(0, 1, &Holders::default());
-        let [dead, mut living] = [9, 2].map(|nonce| claimant(2, nonce, &peer));
-        for (told, is_fence) in [(living, true), (living, true), (dead, false), (dead, true)] {
-            peer.learn(0, 2, told.known, is_fence);
-            living.learn(2, 0, peer.known, false);
+        let took_part = claimant(2, 5, &peer);
+        peer.grant(0, took_part.known);
+        let [died_recovering, mut living] = [9, 2].map(|nonce| claimant(2, nonce, &peer));
+        for (told, is_fence) in [(living, true), (living, true), (took_part, false), (died_recovering, true)] {
+            (if is_fence { Holders::grant } else { Holders::learn })(&mut peer, 0, told.known);
+            living.learn(2, peer.known);
             assert_eq!(Some(peer.known.0[2]), living.own);
         }
     }
@@ -102,9 +113,20 @@ mod tests {
     fn a_process_gives_up_its_tenure_when_it_hears_of_a_successor() {
         let mut peer = Holders::default();
         let mut old = claimant(2, 1, &peer);
-        peer.learn(0, 2, old.known, true);
-        peer.learn(0, 2, claimant(2, 2, &peer).known, true);
-        old.learn(2, 0, peer.known, false);
+        peer.grant(0, old.known);
+        peer.grant(0, claimant(2, 2, &peer).known);
+        old.learn(2, peer.known);
         assert_eq!(old.own, None);
+    }
+
+    #[test]
+    fn a_claim_that_only_a_vacant_seat_remembers_must_be_made_anew() {
+        let mut vacant = claimant(1, 1, &Holders::default());
+        let [mut forgetful, mut forgotten] = [0, 2].map(|seat| claimant(seat, 2, &vacant));
+        vacant.grant(1, forgotten.known);
+        vacant.learn(1, forgetful.known);
+        forgetful.learn(0, vacant.known);
+        forgotten.learn(2, vacant.known);
+        assert_eq!([forgetful, vacant, forgotten].map(|it| it.own.is_some()), [false, true, false]);
     }
 }

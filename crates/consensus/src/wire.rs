@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::image::{Entry, Image, Position, RaftTerm, Snapshot};
-use crate::seating::{Contact, Seating};
+use crate::seating::Contact;
 use crate::tenure::{Holders, Tenures};
 
 /// Raft messages, with the tickets that [`crate::links`] explains.
@@ -82,8 +82,6 @@ pub struct Report {
     pub takes_part: Since<9, bool>,
     /// See [`Config::takes_back`](crate::Config::takes_back).
     pub takes_back: Since<9, bool>,
-    /// As of when it last took part.
-    pub seating: Since<9, Seating>,
 }
 
 impl Survey {
@@ -101,7 +99,6 @@ impl Survey {
             holders: Since(None),
             takes_part: Since(false),
             takes_back: Since(false),
-            seating: Since::default(),
         }
     }
 }

@@ -229,6 +229,9 @@ impl Gateways {
     /// Fails for a cluster whose catalog has no fills.
     pub fn ensure_can_restore(&mut self) -> Result<()> {
         let Status { cluster_version, .. } = self.ask("GET", "/_epochal/status", "")?;
+        let cluster_version = cluster_version.context(
+            "the gateway has not reached the coordinator since it started. Nothing was changed: see `epochal status`",
+        )?;
         ensure!(
             cluster_version >= ClusterVersion::V8,
             "the cluster is at version {cluster_version}, and this command needs version 8. \

@@ -64,7 +64,10 @@ pub fn run(command: Command) -> Result<()> {
         Command::Evacuate { zone, end, gateways } => evacuate(&gateways.clients_of_one_cluster()?, &zone, end),
         Command::FinishUpgrade(gateways) => {
             let (gateway, _) = order(&gateways.clients_of_one_cluster()?, "POST", "/_epochal/upgrade/finish")?;
-            println!("the cluster is at version {}", Status::from_any(&[gateway])?.cluster_version);
+            println!(
+                "the cluster is at version {}",
+                crate::status::shown(Status::from_any(&[gateway])?.cluster_version)
+            );
             Ok(())
         }
         Command::Set { rebuild_after, copy_rate, gateways } => {

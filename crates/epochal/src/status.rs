@@ -18,13 +18,12 @@ pub fn run(target: &Target) -> Result<()> {
 
 #[derive(Deserialize)]
 pub struct Status {
-    pub watermark: u64,
+    pub watermark: Option<u64>,
     progress: Option<Progress>,
     pub leader: Option<String>,
     /// A gateway of the last release does not say.
     pub roster_version: Option<u64>,
-    #[serde(default)]
-    pub cluster_version: ClusterVersion,
+    pub cluster_version: Option<ClusterVersion>,
     next_version: Option<ClusterVersion>,
     /// A cluster of an older version names none.
     #[serde(default)]
@@ -246,7 +245,7 @@ impl Status {
             [] => "every node is ready; run `epochal nodes finish-upgrade`".into(),
             names => format!("the old build is still on {}", names.join(", ")),
         };
-        Some(format!("from version {} to {next}: {step}", self.cluster_version))
+        Some(format!("from version {} to {next}: {step}", self.cluster_version?))
     }
 
     /// As the first gateway that answers sees it.
@@ -264,10 +263,15 @@ impl Status {
     }
 }
 
+pub fn shown(value: Option<impl fmt::Display>) -> String {
+    value.map_or("unknown".into(), |value| value.to_string())
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let leader = self.leader.as_deref().unwrap_or("unknown");
-        writeln!(f, "watermark {}, leader {leader}, cluster version {}", self.watermark, self.cluster_version)?;
+        let [watermark, leader, version] =
+            [shown(self.watermark), shown(self.leader.as_ref()), shown(self.cluster_version)];
+        writeln!(f, "watermark {watermark}, leader {leader}, cluster version {version}")?;
         if let Some(name) = &self.vacant_seat {
             writeln!(f, "the coordinator's seat of {name} is vacant, and it votes again once all three members run")?;
         }

@@ -7,20 +7,20 @@ use std::{pin::Pin, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// A longer delay was a pause of the process, and says nothing of the next.
-const MAX_LAG: Duration = Duration::from_millis(500);
+pub(crate) const MAX_LAG: Duration = Duration::from_millis(500);
 /// With no more time left than this, there is no use in another look.
 const LAST_STRETCH: Duration = Duration::from_millis(50);
 
 /// `None` if the work is not done by the deadline.
 pub(crate) async fn by<T>(deadline: Instant, work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
-    by_with_warning(deadline, work, || ()).await
+    by_with_warning(deadline, work, drop).await
 }
 
-/// The same, and calls `warn` once two thirds of the time have gone.
+/// The same, and calls `warn` once two thirds of the time have gone, with how late that is.
 pub(crate) async fn by_with_warning<T>(
     deadline: Instant,
     mut work: Pin<&mut impl Future<Output = T>>,
-    warn: impl FnOnce(),
+    warn: impl FnOnce(Duration),
 ) -> Option<T> {
     let mut warn = Some(warn);
     let mut now = Instant::now();
@@ -31,7 +31,7 @@ pub(crate) async fn by_with_warning<T>(
             return Some(done);
         }
         if let Some(warn) = warn.take() {
-            warn();
+            warn(look.elapsed());
         }
         now = Instant::now();
         end = end.min(deadline - MAX_LAG.min(now - look));

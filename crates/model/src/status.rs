@@ -8,8 +8,8 @@ use std::time::Duration;
 /// The cluster, as one gateway sees it.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
-    /// The newest visible epoch.
-    pub watermark: Epoch,
+    /// The newest visible epoch, unless neither the gateway nor any member that it reaches knows of one.
+    pub watermark: Option<Epoch>,
     /// The name of the node that leads the coordinator, if one is known.
     pub leader: Option<String>,
     /// The member of the coordinator whose seat the other two have vacated, so that neither needs it to restart.
@@ -20,8 +20,8 @@ pub struct Status {
     pub sets_sharing_a_zone: usize,
     /// Of the roster that the nodes, the moves and the policy are taken from. It grows with each change to those.
     pub roster_version: u64,
-    /// The version at which the nodes work together.
-    pub cluster_version: ClusterVersion,
+    /// The version at which the nodes work together, unless the gateway has never joined them.
+    pub cluster_version: Option<ClusterVersion>,
     /// A later one that some node supports, until the upgrade to that is finished.
     pub next_version: Option<ClusterVersion>,
     /// Whether the coordinator, every partition and every group each have a majority serving, and the watermark moves.

@@ -279,7 +279,7 @@ impl Host {
         self.process.now()
     }
 
-    /// The time since 1970, by a clock that may be wrong and may jump. It is only for what `now` means in a search.
+    /// The time since 1970, by a clock that may be wrong and may jump. Nothing may count on it alone for an order.
     pub fn wall_clock(&self) -> Duration {
         self.process.wall_clock()
     }

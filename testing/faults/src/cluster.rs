@@ -44,7 +44,7 @@ enum Port {
 #[derive(Deserialize)]
 pub struct Status {
     leader: Option<String>,
-    pub watermark: u64,
+    pub watermark: Option<u64>,
     nodes: Vec<NodeStatus>,
 }
 

@@ -24,7 +24,7 @@ impl Simulation {
         cluster.await_serving().await;
         let gateway = cluster.shape.gateways()[0];
         cluster.finish_upgrade(gateway).await.expect("it serves").expect("every node has the new build");
-        cluster.await_status(gateway, |status| status.cluster_version == ClusterVersion::NEWEST).await;
+        cluster.await_status(gateway, |status| status.cluster_version == Some(ClusterVersion::NEWEST)).await;
     }
 
     /// Leaves every node with the new build. The orders to finish may all be refused, or lost.

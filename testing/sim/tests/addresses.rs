@@ -180,6 +180,24 @@ fn members_that_move_beside_a_vacant_seat_meet_at_their_new_addresses() {
     });
 }
 
+#[test]
+fn a_replacement_that_cannot_be_recorded_beside_a_vacant_seat_says_so() {
+    play(async |members| {
+        members.world.machine("c").kill();
+        sleep(40 * SECOND).await;
+        members.world.machine("b").wipe();
+        members.seeds[1] = "b:9301".into();
+        (0..3).for_each(|seat| members.start(seat, false));
+        sleep(15 * SECOND).await;
+        for seat in 0..3 {
+            let obstacles = members.gateway(seat).run(|it| async move { it.status().await.obstacles }).await;
+            assert!(obstacles.iter().any(|it| it.contains("--without-seed b:9301 --lost-for-good")), "{obstacles:?}");
+        }
+        members.seeds[1] = "b:9300".into();
+        members.cut_power().await;
+    });
+}
+
 fn cut(world: &World, side: &[&str], others: &[&str]) {
     for (one, other) in side.iter().flat_map(|one| others.iter().map(move |other| (one, other))) {
         world.cut(one, other);
@@ -341,6 +359,40 @@ fn a_replacement_moves_with_its_disk_to_the_address_of_the_machine_that_it_repla
             members.await_serving("after a move back").await;
             members.cut_power().await;
         }
+    });
+}
+
+#[test]
+fn a_process_that_once_took_its_place_back_does_not_pass_for_a_later_successor() {
+    play(async |members| {
+        let world = members.world.clone();
+        members.replace(0, 9301).await;
+        members.seeds[0] = "a:9300".into();
+        members.start_with(0, false, true);
+        members.await_serving("after a move back").await;
+
+        let [hung, forgetful, absent, spare] = ["a", "b", "c", "spare"].map(|name| world.machine(name));
+        hung.freeze();
+        sleep(10 * SECOND).await;
+        (members.machines[0], members.seeds[0]) = ("spare", "spare:9300".into());
+        members.start(0, false);
+        members.await_serving("after a second replacement").await;
+        let older = forgetful.copy_disk();
+        absent.kill();
+        members.gateway(1).create("shop").await.unwrap();
+        spare.power_cut();
+        forgetful.power_cut();
+        forgetful.restore_disk(&older);
+
+        hung.thaw();
+        members.seeds[0] = "a:9300".into();
+        (1..3).for_each(|seat| members.start(seat, false));
+        sleep(20 * SECOND).await;
+        assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
+        members.seeds[0] = "spare:9300".into();
+        members.start(0, false);
+        members.await_serving("once the successor is back").await;
+        assert_eq!(members.gateway(1).sees("shop").await, Ok(true));
     });
 }
 

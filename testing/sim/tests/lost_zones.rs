@@ -145,7 +145,19 @@ fn the_status_keeps_its_watermark_while_no_member_remembers_one() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         let written = simulation.client().write(0).await.unwrap();
         let _down = cluster.impose(&cluster.shape.coordinators(), &[Down]);
-        assert!(cluster.status(0).await.unwrap().watermark >= written);
+        assert!(cluster.status(0).await.unwrap().watermark >= Some(written));
+    });
+}
+
+#[test]
+fn a_gateway_that_has_never_had_a_majority_makes_up_no_watermark_or_version() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.client().write(0).await.unwrap();
+        let _down = cluster.impose(&cluster.shape.coordinators(), &[Down]);
+        cluster.lift(cluster.impose(&[0], &[Down]));
+        sleep(SECOND).await;
+        let status = cluster.status(0).await.unwrap();
+        assert_eq!((status.watermark, status.cluster_version), (None, None));
     });
 }
 

@@ -52,6 +52,27 @@ fn a_set_that_is_out_of_reach_is_named() {
 }
 
 #[test]
+fn a_gateway_that_is_paused_over_the_end_of_the_timeout_does_not_blame_the_read() {
+    play(async |cluster| {
+        let partitions = cluster.shape.having(|roles| roles.documents);
+        for (awake, cause) in [(3 * SECOND, "partition-"), (SECOND / 10_000, "")] {
+            read(cluster, 5 * SECOND).await.unwrap();
+            let outage = cluster.impose(&partitions, &[Condition::Frozen]);
+            let pause = async {
+                sleep(awake).await;
+                let pause = cluster.impose(&[GATEWAY], &[Condition::Frozen]);
+                sleep(SECOND * 53 / 10 - awake).await;
+                cluster.lift(pause);
+            };
+            let error = tokio::join!(read(cluster, 5 * SECOND), pause).0.unwrap_err();
+            assert!(error != Error::timed_out() && error.reason.contains(cause), "{error}");
+            cluster.lift(outage);
+            cluster.await_serving().await;
+        }
+    });
+}
+
+#[test]
 fn too_much_work_is_the_reads_own_fault_beside_a_dead_zone_and_after_an_outage() {
     play(async |cluster| {
         let groups = cluster.shape.having(|roles| roles.terms);

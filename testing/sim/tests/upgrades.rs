@@ -51,7 +51,7 @@ fn a_node_that_is_down_with_the_old_build_keeps_the_upgrade_from_being_finished(
         let status = cluster.status(0).await.unwrap();
         assert_eq!(
             (status.cluster_version, status.next_version),
-            (PREVIOUS_BUILD.newest, Some(ClusterVersion::NEWEST))
+            (Some(PREVIOUS_BUILD.newest), Some(ClusterVersion::NEWEST))
         );
         cluster.lift(down);
     });

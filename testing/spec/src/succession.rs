@@ -2,17 +2,17 @@
 //!
 //! `restarting` and `vacating` take it on trust that a seat has one process at a time, which has recovered since the last one
 //! decided anything. This shows it, for `consensus::tenure`. Two processes that *work together* stand for a commit, an election
-//! and a fresh read alike. Every seat votes here, and nobody gives way to a machine that still runs.
+//! and a fresh read alike. That seat or another may be vacated and given back, in one step each. Nobody gives way to a machine
+//! that still runs.
 
 use crate::{THREE, assert_breaks, assert_holds, require};
 use stateright::{Model, Property};
 
-const SUCCEEDS: &str = "no machine works with a peer unless it has surveyed both since the other machine did";
+const SUCCEEDS: &str = "no machine works with a peer while it lacks what the other machine has decided";
 const GOES_ON: &str = "once either machine is turned off, all three members come to work together";
+const SURVIVORS_GO_ON: &str = "beside a vacant seat, the other two come to work together without it";
+const ONE_LINK_WILL_DO: &str = "a member that has only been cut off gets its vote back if it reaches either peer";
 const DEAD_OUST_NOBODY: &str = "a late fence parts no three members that work together";
-
-const MAX_RESTARTS: u8 = 2;
-const MAX_CLAIMS: u8 = 3;
 
 /// The processes are the members in seats 0 and 1, and these two for seat 2.
 const MACHINES: [usize; 2] = [2, 3];
@@ -22,35 +22,47 @@ const PROCESSES: [usize; 4] = [0, 1, 2, 3];
 enum Safeguard {
     /// `Ballot::tenures`: they are on a member's disk before it vouches for anything.
     Saved,
-    /// `Holders::learn`: a peer's word for its own tenure counts only in a fence, which its surveys follow.
-    OwnWordOnlyInAClaim,
-    /// `Holders::doubt`: a process recovers again if a peer has done so without hearing of its tenure.
-    ForgottenRecovers,
-    /// `Holders::remember`: of two claims with one number, the first stays.
-    FirstClaimStays,
-    /// `Holders::doubt`: a process that hears of a successor recovers again.
-    OustedRecovers,
+    /// `Tenures::merge`: where neither list follows from the other, the seats on which they differ go to nobody.
+    ForksAreVoid,
+    /// `Links::admit`: a list counts in an envelope as in a fence, also for its sender's own seat.
+    OwnWordCounts,
+    /// `Holders::grant`: a fence tells nothing unless its list follows from the member's.
+    LateFencesTellNothing,
+    /// `Holders::claim`: the wall clock numbers a claim above those that have been forgotten. It takes four claims to need that.
+    Clock,
 }
 
 #[derive(Debug)]
 struct Succession {
     without: Option<Safeguard>,
+    /// The seat that may be vacated.
+    absent: usize,
+    max_restarts: u8,
+    max_claims: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Tenure {
     number: u8,
+    /// Zero for a founder, and otherwise for nobody.
     nonce: u8,
 }
 
 type Tenures = [Tenure; 3];
 
-/// What a fence, a report or an envelope says.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct Word {
+struct Fence {
     from: usize,
     told: Tenures,
-    is_claim: bool,
+}
+
+/// How far a log has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Seating {
+    #[default]
+    Full,
+    Vacant,
+    GivenBack,
 }
 
 /// Recovery fences each of two peers, and then surveys each.
@@ -61,7 +73,10 @@ struct Process {
     own: Option<Tenure>,
     known: Tenures,
     disk: Tenures,
+    seating: Seating,
     calls_made: u8,
+    /// Whether the recovery that is under way leaves out the absent seat.
+    has_one_peer: bool,
     /// For each peer of a machine, whether the other machine has worked with it since this one surveyed it.
     has_missed: [bool; 2],
 }
@@ -70,7 +85,7 @@ struct Process {
 struct State {
     processes: [Process; 4],
     /// That of the last process that died while it recovered.
-    late_fence: Option<Word>,
+    late_fence: Option<Fence>,
     restarts: u8,
     claims: u8,
 }
@@ -81,14 +96,16 @@ enum Step {
     Recover {
         process: usize,
         machine: usize,
+        has_one_peer: bool,
     },
     Greet {
         from: usize,
         to: usize,
     },
-    Work {
+    Work(usize, usize),
+    /// The two others vacate the absent seat, or give it back.
+    Reseat {
         machine: usize,
-        peer: usize,
     },
     Restart(usize),
     LateFence(usize),
@@ -102,67 +119,137 @@ fn peers_of(process: usize, machine: usize) -> [usize; 2] {
     if MACHINES.contains(&process) { [0, 1] } else { [1 - process, machine] }
 }
 
+fn follows(later: Tenures, earlier: Tenures) -> bool {
+    THREE.iter().all(|&seat| later[seat] == earlier[seat] || later[seat].number > earlier[seat].number)
+}
+
+impl Process {
+    fn give_up(&mut self) {
+        (self.own, self.calls_made, self.has_one_peer) = (None, 0, false);
+    }
+}
+
 impl State {
-    fn word_of(&self, process: usize) -> Word {
-        Word { from: seat_of(process), told: self.processes[process].known, is_claim: false }
+    /// Whether `whom` takes part, under the tenure that `process` has for the latest.
+    fn counts(&self, process: usize, whom: usize) -> bool {
+        let Process { own, calls_made, .. } = self.processes[whom];
+        calls_made == CALLS && own == Some(self.processes[process].known[seat_of(whom)])
     }
 
-    fn work_together(&self, one: usize, other: usize) -> bool {
-        let knows = |it: usize, whom: usize| Some(self.processes[it].known[seat_of(whom)]) == self.processes[whom].own;
-        [one, other].iter().all(|&it| self.processes[it].calls_made == CALLS) && knows(one, other) && knows(other, one)
+    fn hear_each_other(&self, one: usize, other: usize) -> bool {
+        self.counts(one, other) && self.counts(other, one) && self.processes[one].known == self.processes[other].known
     }
 
-    fn is_whole_with(&self, machine: usize) -> bool {
-        self.work_together(0, 1) && self.work_together(0, machine) && self.work_together(1, machine)
+    /// By the best of these processes' logs.
+    fn seating(&self, processes: &[usize]) -> Seating {
+        processes.iter().map(|&it| self.processes[it].seating).max().unwrap_or_default()
+    }
+
+    /// Two processes come to have the same log.
+    fn decide(&mut self, pair: [usize; 2], seating: Seating) {
+        for [process, peer] in [pair, [pair[1], pair[0]]] {
+            let it = &mut self.processes[process];
+            (it.disk, it.seating) = (it.known, seating);
+            if let Some(place) = MACHINES.iter().position(|&machine| machine == process) {
+                self.processes[MACHINES[1 - place]].has_missed[peer] = true;
+            }
+        }
     }
 }
 
 impl Succession {
+    /// `RESTARTS` and `CLAIMS` set wider bounds.
+    fn new(without: Option<Safeguard>, absent: usize) -> Self {
+        let bound = |name, least| std::env::var(name).map_or(least, |it| it.parse().expect("a bound is a number"));
+        Self { without, absent, max_restarts: bound("RESTARTS", 2), max_claims: bound("CLAIMS", 3) }
+    }
+
     fn has(&self, safeguard: Safeguard) -> bool {
         self.without != Some(safeguard)
     }
 
-    fn learn(&self, state: &mut State, process: usize, Word { from, told, is_claim }: Word) {
-        let (me, it) = (seat_of(process), &mut state.processes[process]);
-        let is_news = THREE.map(|seat| match self.has(Safeguard::FirstClaimStays) {
-            true => told[seat].number > it.known[seat].number,
-            false => told[seat].number >= it.known[seat].number && told[seat] != it.known[seat],
-        });
-        if is_claim && !is_news[from] && told[from] != it.known[from] {
-            return;
-        }
-        if let Some(own) = it.own.filter(|&own| told[me] != own)
-            && (told[me].number >= own.number && self.has(Safeguard::OustedRecovers)
-                || is_news[from] && self.has(Safeguard::ForgottenRecovers))
-        {
-            (it.own, it.calls_made) = (None, 0);
-        }
-        let is_believed = |seat| seat != from || is_claim || !self.has(Safeguard::OwnWordOnlyInAClaim);
-        it.known = THREE.map(|seat| if is_news[seat] && is_believed(seat) { told[seat] } else { it.known[seat] });
+    /// The process for the absent seat, and the other two.
+    fn sides(&self, machine: usize) -> (usize, [usize; 2]) {
+        let absent = [0, 1, machine][self.absent];
+        (absent, peers_of(absent, machine))
     }
 
-    fn recover(&self, state: &mut State, process: usize, machine: usize) {
+    /// That will do for a gateway. To decide anything, they must also hear each other.
+    fn work_together(&self, state: &State, one: usize, other: usize) -> bool {
+        let votes = |it| seat_of(it) != self.absent || state.seating(&[one, other]) != Seating::Vacant;
+        state.counts(one, other) && state.counts(other, one) && votes(one) && votes(other)
+    }
+
+    fn is_whole_with(&self, state: &State, machine: usize) -> bool {
+        [(0, 1), (0, machine), (1, machine)].iter().all(|&(one, other)| self.work_together(state, one, other))
+    }
+
+    fn learn(&self, state: &mut State, process: usize, told: Tenures) {
+        let it = &mut state.processes[process];
+        let is_void = !follows(told, it.known) && !follows(it.known, told) && self.has(Safeguard::ForksAreVoid);
+        it.known = THREE.map(|seat| {
+            let (told, known) = (told[seat], it.known[seat]);
+            let later = if told.number > known.number { told } else { known };
+            if is_void && told != known { Tenure { number: later.number + 1, nonce: 0 } } else { later }
+        });
+        if it.own != Some(it.known[seat_of(process)]) {
+            it.give_up();
+        }
+    }
+
+    fn fence(&self, state: &mut State, process: usize, told: Tenures) {
+        if follows(told, state.processes[process].known) || !self.has(Safeguard::LateFencesTellNothing) {
+            self.learn(state, process, told);
+        }
+    }
+
+    fn recover(&self, state: &mut State, process: usize, machine: usize, has_one_peer: bool) -> Option<()> {
         let Process { own, calls_made, .. } = state.processes[process];
-        let (me, peers) = (seat_of(process), peers_of(process, machine));
+        let (me, mut both) = (seat_of(process), peers_of(process, machine));
+        require(calls_made < CALLS && !(has_one_peer && me == self.absent))?;
+        if has_one_peer && seat_of(both[0]) == self.absent {
+            both.reverse();
+        }
+        let peers = &both[..if has_one_peer { 1 } else { 2 }];
         if own.is_none() {
-            peers.iter().for_each(|&peer| self.learn(state, process, state.word_of(peer)));
+            require(!has_one_peer || state.seating(&[process, peers[0]]) == Seating::Vacant)?;
+            peers.iter().for_each(|&peer| self.learn(state, process, state.processes[peer].known));
             state.claims += 1;
             let it = &mut state.processes[process];
-            it.known[me] = Tenure { number: it.known[me].number + 1, nonce: state.claims };
-            it.own = Some(it.known[me]);
-        } else if calls_made < CALLS {
-            let turn = usize::from(calls_made % 2);
-            state.processes[process].calls_made += 1;
-            if calls_made < 2 {
-                return self.learn(state, peers[turn], Word { is_claim: true, ..state.word_of(process) });
+            let clock = if self.has(Safeguard::Clock) { state.claims * 4 } else { 0 };
+            it.known[me] = Tenure { number: clock.max(it.known[me].number + 1), nonce: state.claims };
+            (it.own, it.has_one_peer) = (Some(it.known[me]), has_one_peer);
+            return Some(());
+        }
+        let it = &mut state.processes[process];
+        // A recovery that turns from two peers to one, or back, makes both rounds anew with the claim that it has.
+        if std::mem::replace(&mut it.has_one_peer, has_one_peer) != has_one_peer {
+            it.calls_made = 0;
+            return Some(());
+        }
+        it.calls_made += 2 / peers.len() as u8;
+        let turn = usize::from(calls_made % 2);
+        if calls_made < 2 {
+            self.fence(state, peers[turn], state.processes[process].known);
+        } else {
+            self.survey(state, process, peers[turn], turn);
+        }
+        Some(())
+    }
+
+    fn survey(&self, state: &mut State, process: usize, peer: usize, turn: usize) {
+        let (report, seating) = (state.processes[peer].known, state.seating(&[process, peer]));
+        self.learn(state, process, report);
+        let it = &mut state.processes[process];
+        if Some(report[seat_of(process)]) != it.own || it.has_one_peer && seating != Seating::Vacant {
+            it.calls_made = 0;
+        } else {
+            (it.seating, it.has_missed[turn]) = (seating, false);
+            // Either survivor has all that was committed with the vacant seat.
+            if it.has_one_peer {
+                it.has_missed = [false; 2];
             }
-            let report = state.word_of(peers[turn]);
-            self.learn(state, process, report);
-            let it = &mut state.processes[process];
-            it.has_missed[turn] = false;
-            if Some(report.told[me]) != own {
-                it.calls_made = 0;
-            } else if it.calls_made == CALLS {
+            if it.calls_made == CALLS {
                 it.disk = it.known;
             }
         }
@@ -170,22 +257,43 @@ impl Succession {
 
     fn greet(&self, state: &mut State, from: usize, to: usize) {
         if [from, to].iter().all(|&it| state.processes[it].calls_made == CALLS) {
-            let (word, Process { own, known, .. }) = (state.word_of(from), state.processes[to]);
-            self.learn(state, to, word);
-            // An envelope that is meant for another tenure can only cast doubt.
-            if Some(word.told[seat_of(to)]) != own {
-                state.processes[to].known = known;
+            let mut told = state.processes[from].known;
+            if !self.has(Safeguard::OwnWordCounts) {
+                told[seat_of(from)] = state.processes[to].known[seat_of(from)];
             }
+            self.learn(state, to, told);
         }
     }
 
-    fn settles_with(&self, mut state: State, machine: usize) -> bool {
-        (0..8 * CALLS).any(|_| {
+    fn reseat(&self, state: &mut State, machine: usize) -> Option<()> {
+        let (absent, survivors) = self.sides(machine);
+        require(state.hear_each_other(survivors[0], survivors[1]))?;
+        let next = match state.seating(&survivors) {
+            Seating::Full => Seating::Vacant,
+            _ => require(survivors.iter().any(|&it| state.hear_each_other(it, absent))).map(|()| Seating::GivenBack)?,
+        };
+        state.decide(survivors, next);
+        Some(())
+    }
+
+    /// Whether the ends of each link come to work together, if there are no other links and no more faults.
+    fn settles(&self, mut state: State, machine: usize, links: &[[usize; 2]]) -> bool {
+        let reaches = |one, other| links.contains(&[one, other]) || links.contains(&[other, one]);
+        (0..8 * CALLS).any(|round| {
             for process in [0, 1, machine] {
-                self.recover(&mut state, process, machine);
-                peers_of(process, machine).iter().for_each(|&peer| self.greet(&mut state, process, peer));
+                let peers = peers_of(process, machine);
+                // At first they keep in step, so that their claims cross. Random pauses end that.
+                for _ in 0..if round < CALLS { 1 } else { 1 + CALLS } {
+                    self.recover(&mut state, process, machine, !peers.iter().all(|&peer| reaches(process, peer)));
+                }
+                let reached = peers.into_iter().filter(|&peer| reaches(process, peer));
+                reached.for_each(|peer| self.greet(&mut state, process, peer));
             }
-            state.is_whole_with(machine)
+            let all_hear = links.iter().all(|&[one, other]| state.hear_each_other(one, other));
+            if all_hear && links.len() > 1 && state.seating(&PROCESSES) != Seating::Full {
+                self.reseat(&mut state, machine);
+            }
+            all_hear && links.iter().all(|&[one, other]| self.work_together(&state, one, other))
         })
     }
 }
@@ -204,90 +312,117 @@ impl Model for Succession {
         use Step::*;
         for process in PROCESSES {
             steps.extend([Restart(process), LateFence(process)]);
-            steps.extend(MACHINES.map(|machine| Recover { process, machine }));
+            for machine in MACHINES.into_iter().filter(|&it| it == process || !MACHINES.contains(&process)) {
+                steps.extend([false, true].map(|has_one_peer| Recover { process, machine, has_one_peer }));
+            }
             let peers = PROCESSES.into_iter().filter(|&to| seat_of(to) != seat_of(process));
             steps.extend(peers.map(|to| Greet { from: process, to }));
         }
-        steps.extend(MACHINES.into_iter().flat_map(|machine| [0, 1].map(|peer| Work { machine, peer })));
+        steps.extend(MACHINES.into_iter().flat_map(|machine| [Work(0, machine), Work(1, machine), Reseat { machine }]));
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let mut state = *last;
         match step {
-            Step::Recover { process, machine } => self.recover(&mut state, process, machine),
-            Step::Greet { from, to } => self.greet(&mut state, from, to),
-            Step::Work { machine, peer } => {
-                require(last.work_together(machine, peer))?;
-                let other = MACHINES.into_iter().find(|&other| other != machine)?;
-                state.processes[other].has_missed[peer] = true;
-                state.processes[peer].disk = last.processes[peer].known;
+            Step::Recover { process, machine, has_one_peer } => {
+                require(!has_one_peer || last.seating(&PROCESSES) != Seating::Full)?;
+                self.recover(&mut state, process, machine, has_one_peer)?;
             }
+            Step::Greet { from, to } => self.greet(&mut state, from, to),
+            Step::Work(one, other) => {
+                require(self.work_together(last, one, other) && last.hear_each_other(one, other))?;
+                state.decide([one, other], last.seating(&[one, other]));
+            }
+            Step::Reseat { machine } => self.reseat(&mut state, machine)?,
             Step::Restart(process) => {
-                let Process { own, disk, calls_made, has_missed, .. } = last.processes[process];
-                if own.is_some() && calls_made < 2 {
-                    state.late_fence = Some(Word { is_claim: true, ..last.word_of(process) });
+                let it = &mut state.processes[process];
+                if it.own.is_some() && it.calls_made < 2 {
+                    state.late_fence = Some(Fence { from: seat_of(process), told: it.known });
                 }
-                let known = if self.has(Safeguard::Saved) { disk } else { Tenures::default() };
-                state.processes[process] = Process { own: None, known, disk, calls_made: 0, has_missed };
+                it.give_up();
+                it.known = if self.has(Safeguard::Saved) { it.disk } else { Tenures::default() };
                 state.restarts += 1;
             }
             Step::LateFence(process) => {
-                self.learn(&mut state, process, last.late_fence.filter(|fence| fence.from != seat_of(process))?)
+                self.fence(&mut state, process, last.late_fence.filter(|fence| fence.from != seat_of(process))?.told)
             }
         }
-        (state != *last && state.restarts <= MAX_RESTARTS && state.claims <= MAX_CLAIMS).then_some(state)
+        (state != *last && state.restarts <= self.max_restarts && state.claims <= self.max_claims).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(SUCCEEDS, |_, state| {
-                let works = |machine| state.work_together(machine, 0) || state.work_together(machine, 1);
+            Property::<Self>::always(SUCCEEDS, |model, state| {
+                let works = |machine| [0, 1].iter().any(|&peer| model.work_together(state, machine, peer));
                 MACHINES.into_iter().all(|it| !works(it) || state.processes[it].has_missed == [false; 2])
             }),
-            Property::<Self>::always(GOES_ON, |model, &state| MACHINES.iter().all(|&it| model.settles_with(state, it))),
+            Property::<Self>::always(GOES_ON, |model, &state| {
+                MACHINES.iter().all(|&it| model.settles(state, it, &[[0, 1], [0, it], [1, it]]))
+            }),
+            Property::<Self>::always(SURVIVORS_GO_ON, |model, &state| {
+                state.seating(&PROCESSES) != Seating::Vacant
+                    || MACHINES.iter().all(|&it| model.settles(state, it, &[model.sides(it).1]))
+            }),
+            Property::<Self>::always(ONE_LINK_WILL_DO, |model, &state| {
+                MACHINES.iter().all(|&machine| {
+                    let (absent, survivors) = model.sides(machine);
+                    state.seating(&PROCESSES) != Seating::Vacant
+                        || !state.hear_each_other(survivors[0], survivors[1])
+                        || !survivors.iter().all(|&it| state.counts(it, absent))
+                        || survivors.iter().all(|&it| model.settles(state, machine, &[survivors, [it, absent]]))
+                })
+            }),
             Property::<Self>::always(DEAD_OUST_NOBODY, |model, state| {
                 let mut afterwards =
                     PROCESSES.into_iter().filter_map(|it| model.next_state(state, Step::LateFence(it)));
-                let whole = MACHINES.into_iter().find(|&machine| state.is_whole_with(machine));
+                let whole = MACHINES.into_iter().find(|&machine| model.is_whole_with(state, machine));
                 // One that died after the living had recovered is a successor, however briefly it ran.
                 let is_late = state.late_fence.is_some_and(|fence| {
                     THREE.iter().all(|&seat| fence.told[seat].number <= state.processes[0].known[seat].number)
                 });
-                whole.filter(|_| is_late).is_none_or(|machine| afterwards.all(|it| it.is_whole_with(machine)))
+                whole.filter(|_| is_late).is_none_or(|machine| afterwards.all(|it| model.is_whole_with(&it, machine)))
             }),
-            Property::<Self>::sometimes("the old machine has got its seat back", |_, state| {
-                state.processes[3].calls_made == CALLS && state.is_whole_with(2)
+            Property::<Self>::sometimes("the old machine has got its seat back after a vacancy", |model, state| {
+                let Process { calls_made, seating, .. } = state.processes[3];
+                calls_made == CALLS && seating == Seating::Vacant && model.is_whole_with(state, 2)
             }),
         ]
     }
 }
 
 #[test]
-fn holds() {
-    assert_holds(Succession { without: None }.checker().threads(2));
+fn holds_beside_a_vacant_seat() {
+    assert_holds(Succession::new(None, 1).checker().threads(4));
+}
+
+#[test]
+fn holds_with_stopped_clocks_if_the_machines_own_seat_is_vacated() {
+    assert_holds(Succession::new(Some(Safeguard::Clock), 2).checker().threads(4));
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn with_stopped_clocks_a_member_that_forgets_its_own_claim_too_hides_a_fork() {
+    let model = Succession { max_claims: 4, ..Succession::new(Some(Safeguard::Clock), 1) };
+    model.checker().threads(4).spawn_dfs().join().assert_any_discovery(SUCCEEDS);
 }
 
 #[test]
 fn members_that_restart_forget_the_successor_and_go_back_to_the_old_machine() {
-    assert_breaks(Succession { without: Some(Safeguard::Saved) }, SUCCEEDS);
+    assert_breaks(Succession::new(Some(Safeguard::Saved), 1), SUCCEEDS);
 }
 
 #[test]
-fn a_claim_that_both_peers_had_forgotten_comes_back() {
-    assert_breaks(Succession { without: Some(Safeguard::OwnWordOnlyInAClaim) }, SUCCEEDS);
+fn a_claim_that_the_peers_had_forgotten_comes_back() {
+    assert_breaks(Succession::new(Some(Safeguard::ForksAreVoid), 1), SUCCEEDS);
 }
 
 #[test]
-fn a_machine_that_both_peers_have_forgotten_stays_out_for_good() {
-    assert_breaks(Succession { without: Some(Safeguard::ForgottenRecovers) }, GOES_ON);
+fn a_member_that_has_missed_the_claim_of_the_one_peer_in_reach_stays_out() {
+    assert_breaks(Succession::new(Some(Safeguard::OwnWordCounts), 1), ONE_LINK_WILL_DO);
 }
 
 #[test]
-fn a_dead_process_shuts_out_a_living_one() {
-    assert_breaks(Succession { without: Some(Safeguard::FirstClaimStays) }, DEAD_OUST_NOBODY);
-}
-
-#[test]
-fn a_machine_whose_successor_has_died_stays_out_for_good() {
-    assert_breaks(Succession { without: Some(Safeguard::OustedRecovers) }, GOES_ON);
+fn a_dead_process_ousts_a_living_one() {
+    assert_breaks(Succession::new(Some(Safeguard::LateFencesTellNothing), 1), DEAD_OUST_NOBODY);
 }

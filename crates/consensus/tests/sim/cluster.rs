@@ -72,6 +72,8 @@ struct Process {
 pub struct Cluster {
     pub world: World,
     pub machines: Vec<Machine>,
+    /// Whether every process numbers its tenure from its start.
+    pub has_version_9: bool,
     vacate_after: Duration,
     processes: Mutex<Vec<Option<Process>>>,
     history: Arc<Mutex<Vec<u64>>>,
@@ -85,6 +87,7 @@ impl Cluster {
         Self {
             world,
             machines,
+            has_version_9: false,
             vacate_after: VACATE_AFTER,
             processes: Mutex::new(vec![None; replicas]),
             history: Default::default(),
@@ -129,7 +132,7 @@ impl Cluster {
         let host = self.machines[me].boot();
         let rpc = Rpc::bind(&host, peers[me].address(), peers[me].address()).await.unwrap();
         // So tenures are numbered from some start on, as after an upgrade.
-        if host.random().is_multiple_of(4) {
+        if host.random().is_multiple_of(4) || self.has_version_9 {
             rpc.require_version(epochal_compat::ClusterVersion::V9);
         }
         let ledger = Arc::new(Ledger {

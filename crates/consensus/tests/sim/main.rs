@@ -6,3 +6,4 @@ mod faults;
 mod recovery;
 mod replication;
 mod seats;
+mod tenures;

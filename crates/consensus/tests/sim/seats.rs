@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, PAST_A_SNAPSHOT, SECOND, check};
 
 /// Cuts a follower off until its seat is vacant. Returns the leader, the other survivor, and that follower.
-async fn vacate(cluster: &Cluster) -> [usize; 3] {
+pub async fn vacate(cluster: &Cluster) -> [usize; 3] {
     let line @ [leader, follower, absent] = cluster.line().await;
     cluster.separate(absent, leader);
     cluster.separate(absent, follower);

@@ -53,6 +53,15 @@ impl Coordinator {
                  If that is a machine which has been replaced, turn it off",
                 address(peer)
             ),
+            Obstacle::NewBesideVacancy(seat) => format!(
+                "the coordinator's member at {me} is a replacement at a new address, which the others cannot record while the \
+                 seat of {} is vacant. Start the one that it replaces, with its disk. Any other way loses acknowledged writes \
+                 if the third member's disk is an older copy. If that is certainly not so, start the replacement at the old \
+                 address. Or else make sure that the old disk never runs again, and start another member once with the new \
+                 seeds and `--without-seed {} --lost-for-good`",
+                address(seat),
+                self.seeds[self.me]
+            ),
             Obstacle::NotFounded => "no member of the coordinator has any state. A new cluster takes --found; \
                                      otherwise put the disks back, or restore a backup into a new cluster"
                 .into(),

@@ -112,6 +112,7 @@ fn mend_null_values(field: &mut Value) {
 fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     let Some(least) = manifest.after_epoch else { return Ok(()) };
     let Status { watermark, .. } = gateways.ask("GET", "/_epochal/status", "")?;
+    let watermark = watermark.context("the gateway knows no epoch of this cluster yet; nothing was restored")?;
     ensure!(
         watermark >= least,
         "this cluster is at epoch {watermark}, which clients of the salvaged one may have seen. \

@@ -66,6 +66,8 @@ pub(super) struct Progress {
     activity: Activity,
     since: Instant,
     spent: [Duration; 3],
+    /// Whether the process slept through the last third of its time.
+    was_paused: bool,
 }
 
 impl Progress {
@@ -76,6 +78,7 @@ impl Progress {
             activity: Activity::Waiting,
             since: Instant::now(),
             spent: Default::default(),
+            was_paused: false,
         }
     }
 
@@ -105,8 +108,10 @@ impl Gateway {
         Resources { began, deadline, progress, .. }: Resources<'_>,
         read: Pin<&mut impl Future<Output = Result<T, Error>>>,
     ) -> Result<T, Error> {
-        let check_health = || {
-            if let Some(epoch) = progress.lock().epoch {
+        let check_health = |lag| {
+            let mut progress = progress.lock();
+            progress.was_paused = lag > punctual::MAX_LAG && Instant::now() + punctual::MAX_LAG >= deadline;
+            if let Some(epoch) = progress.epoch {
                 self.0.check_health(epoch, began);
             }
         };
@@ -137,6 +142,8 @@ impl Gateway {
             (Activity::Queuing, None) => {
                 ErrorKind::TimedOut.because("this gateway is overloaded: the [timeout] ran out behind other reads")
             }
+            (Activity::Working, None) if progress.was_paused => ErrorKind::TimedOut
+                .because("this gateway was paused or overloaded, which left too little of the [timeout] for the request's own work"),
             (Activity::Working, None) => Error::timed_out(),
         }
     }
@@ -155,6 +162,10 @@ impl Shared {
         let sets = BTreeSet::from_iter(roster.layout.iter().flat_map(|layout| sets_at(layout, epoch)));
         health.out_of_reach.retain(|set| was_recent && sets.contains(set));
         for set in sets {
+            // After a pause, the read ends before its checks can tell anything.
+            if roster.replicas(set).iter().all(|&node| self.rpc.has_long_been_silent(roster.peer(node))) {
+                health.out_of_reach.insert(set);
+            }
             let gateway = self.clone();
             let check = async move {
                 let note = |is_in_reach| {

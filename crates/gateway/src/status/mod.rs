@@ -148,16 +148,17 @@ impl Gateway {
         let groupings = Vec::from_iter(roster.layout.iter().flat_map(|layout| &layout.groupings).map(|it| it.groups));
         let behind = groups.into_iter().filter(|(_, groups)| Some(groups) != groupings.last());
         let regrouping = Vec::from_iter(behind.map(|(index, _)| index));
+        let available = is_proven || leader.is_some() && stall.is_none() && has_majorities(&roster, &healths);
         Status {
-            watermark,
+            watermark: (available || watermark > Epoch(0)).then_some(watermark),
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             vacant_seat: vacant_seat.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             evacuated_zone: roster.evacuated_zone().map(String::from),
             sets_sharing_a_zone: roster.sets_sharing_a_zone(),
             roster_version: roster.version,
-            cluster_version: roster.cluster_version,
+            cluster_version: (roster.version > 0).then_some(roster.cluster_version),
             next_version: roster.next_version(),
-            available: is_proven || leader.is_some() && stall.is_none() && has_majorities(&roster, &healths),
+            available,
             write_block: roster.write_block().map(|block| block.reason),
             obstacles: obstacles.into_iter().collect(),
             nodes: nodes.collect(),

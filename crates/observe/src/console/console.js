@@ -131,7 +131,7 @@ function showProgress({ watermark, progress, leader }, zones) {
     "Pins": number(progress.pins),
     "Leader": leader ?? "none",
   };
-  show("watermark", `${isStalled(progress) ? "bad" : "good"} ${watermark >= 1e6 ? "long" : ""}`, number(watermark));
+  show("watermark", `${isStalled(progress) ? "bad" : "good"} ${watermark >= 1e6 ? "long" : ""}`, watermark === null ? "–" : number(watermark));
   show("figures", "", Object.entries(figures).flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
 
   const x = (time) => 600 - (600 * (last.time - time)) / HISTORY_MS;
