@@ -39,11 +39,12 @@ Those rules merged two lists seat by seat, and then had to say whose word counts
 | --- | --- |
 | A peer's word for its own tenure also counts if it is behind on no other seat. | It fails in 27 steps. The vacant seat remembers a claim that the only peer has forgotten. It merges that with the peer's new tenure, and tells both, so the claimant works on without what was decided meanwhile. By reading, the first rules allow the same. |
 | Lists are never merged. The later wins whole, and where two have forked, the seats on which they differ go to nobody. | It fails in 28 steps, if two members decide something while they agree only about their own two seats. |
-| The same, and an envelope counts only if its whole list is the receiver's. | It holds, in MODELSTATES. This was chosen. |
+| The same, and an envelope counts only if its whole list is the receiver's. | It holds with two restarts and three claims. With four claims it fails: a member forgets a claim of its own too, so that the list which has that passes for a later one, and the fork is hidden. |
+| The same, and a claim's number is at least the wall clock's milliseconds. | It holds with four claims, in 31 million states. This was chosen. CI checks three claims, once with stopped clocks. |
 
 To have a claim saved before it is granted would end the forgetting, but a peer with a full disk could then grant none.
 
-The model has no disk that goes back, and no `Knock`. Lists are compared by their numbers alone, so a fork could be hidden if one member's peers forget two of its claims in a row while its calls go to two machines by turns. That is beyond the model's bounds.
+The model has no disk that goes back, and no `Knock`. A member whose clock has gone back is no safer than under the third design. That failed when it restarted twice beside a vacant seat, while two machines ran for its peer's.
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 //! Who a replica is, and how it tells its owner what it is doing.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_compat::ClusterVersion;
@@ -89,6 +90,7 @@ pub struct Context {
     pub must_step_down: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,
+    pub has_absent_returned: AtomicBool,
     pub holders: watch::Sender<Holders>,
 }
 
@@ -123,6 +125,16 @@ impl Context {
     /// An operator's word is for one start, and says nothing of a replacement after that.
     pub fn takes_back(&self) -> bool {
         self.config.takes_back && !*self.is_admitted.borrow()
+    }
+
+    /// See [`Config::absent`]. That says nothing of a later absence.
+    pub fn absent(&self) -> Option<usize> {
+        self.config.absent.filter(|_| !self.has_absent_returned.load(Relaxed))
+    }
+
+    /// The peer that an operator has given up for good, until this process has registered without it.
+    pub fn lost_peer(&self) -> Option<usize> {
+        self.absent().filter(|_| self.config.is_absent_for_good && !*self.is_admitted.borrow())
     }
 
     /// See [`Holders::learn`].

@@ -92,6 +92,6 @@ fn with_holders(context: &Context, report: Report) -> Report {
         return report;
     }
     let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
-    let takes_back = Since(context.takes_back());
-    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, ..report }
+    let (takes_back, lost_peer) = (Since(context.takes_back()), Since(context.lost_peer()));
+    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, lost_peer, ..report }
 }

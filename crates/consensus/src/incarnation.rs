@@ -147,7 +147,7 @@ fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &I
     // Replicas that have moved together, with their disks, would wait for each other.
     let has_peers_in_place = || {
         let has_moved = |peer: usize| is_new_at(peer, rpc.resolve(&config.peers[peer]).address());
-        !context.is_alone() && config.absent.is_none() && !context.others().any(has_moved)
+        !context.is_alone() && context.absent().is_none() && !context.others().any(has_moved)
     };
     // A peer without a vote records nothing. The entry that gives the vote back may be on our disk alone.
     let both_peers_vote = !has_one_peer && !has_one_peer_at(peers_last.min(adopted.last().index));

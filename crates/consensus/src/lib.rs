@@ -79,6 +79,7 @@ impl<S: StateMachine> Consensus<S> {
             is_disk_stalled: Arc::default(),
             must_step_down: Arc::default(),
             is_admitted: Default::default(),
+            has_absent_returned: Default::default(),
             holders: Default::default(),
         });
         let (events, inbox) = Inbox::serve(&context);

@@ -21,7 +21,8 @@
 //! [tenure](crate::tenure), which the same two rounds claim.
 //!
 //! One peer is enough if the better of its log and ours has the other's [seat](crate::seating) vacant. Our own log alone
-//! does not show that, since the seat may have been given back after an older copy was made.
+//! does not show that, since the seat may have been given back after an older copy was made. If it is our own seat that is vacant,
+//! an operator's word to that peer that the other is lost for good goes for us too.
 //!
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
@@ -63,7 +64,7 @@ pub struct Recovered {
 pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged: bool) -> Recovered {
     let config = &context.config;
     // Whatever the operator says, an empty disk is known to have forgotten.
-    let absent = config.absent.filter(|_| own.ballot.term > 0);
+    let absent = context.absent().filter(|_| own.ballot.term > 0);
     let mut successors = BTreeMap::new();
     // A machine that answers for a vacant seat, and is not the one that had it, is as good as silent.
     let mut impostor = None;
@@ -187,7 +188,7 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
     }
 }
 
-/// Returns only if one peer has been found silent, and the other shows that its seat is vacant.
+/// Returns only if one peer has been found silent, and the other shows that we can do without it.
 async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>) -> Heard {
     // The peer that is found silent first may be the other survivor, so neither attempt may wait for the other.
     let attempts = context.others().map(|peer| hear_without_vacant(context, own, successors, peer));
@@ -199,19 +200,23 @@ async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeM
 
 /// The same, if it is this peer.
 async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, peer: usize) -> Heard {
+    let is_spared = |seating: Seating, reports: &BTreeMap<usize, Report>| {
+        let is_lost = own.ballot.term > 0 && reports.values().any(|it| it.term > 0 && it.lost_peer.0 == Some(peer));
+        seating == Seating::Vacant(peer) || is_lost && seating == Seating::Vacant(context.config.me)
+    };
     loop {
         // A peer that answers is heard in any case, since its disk may be the second that is empty.
         await_silence(context, peer).await;
         let silent_at = Instant::now();
         // A claim can cost a running member its tenure, which only a vacancy would let it get back.
         let (_, reports) = ask(context, own, successors, Some(peer), &Survey { last: own.last() }).await;
-        let seating = reports.into_values().find_map(|it| it.better).map_or(own.seating(), |image| image.seating());
-        if seating.0 != Seating::Vacant(peer) {
+        let seating = reports.values().find_map(|it| it.better.as_ref()).unwrap_or(own).seating();
+        if !is_spared(seating.0, &reports) {
             sleep(PAUSE_WITHOUT_VACANCY).await;
             continue;
         }
         let heard = hear(context, own, successors, Some(peer)).await;
-        if heard.image.seating().0 == Seating::Vacant(peer) {
+        if is_spared(heard.image.seating().0, &heard.reports) {
             if silent_at.elapsed() > SILENCE {
                 await_silence(context, peer).await;
             }

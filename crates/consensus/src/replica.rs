@@ -84,7 +84,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         };
         let seating = image.seating();
         let inherited = Some(image.last());
-        let lost = context.config.absent.filter(|_| context.config.is_absent_for_good);
+        let lost = context.absent().filter(|_| context.config.is_absent_for_good);
         let is_seating_overruled = lost.zip(seating.0.excluded()).is_some_and(|(it, seat)| it != seat);
         context.publish_seating(seating.0);
         let voters = ConfState::from(((0..replicas).map(raft_id), []));
@@ -259,7 +259,10 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     fn reseat(&mut self) {
         let (seating, since) = self.seating;
         let contact = |peer| self.links.contacts(peer)[0];
-        self.is_seating_overruled &= self.context.config.absent.is_some_and(|peer| contact(peer) != Contact::Heard);
+        if self.context.absent().is_some_and(|peer| contact(peer) == Contact::Heard) {
+            self.context.has_absent_returned.store(true, Relaxed);
+            self.is_seating_overruled = false;
+        }
         let misses_a_peer = self.context.others().any(|peer| contact(peer) == Contact::Silent);
         if seating == Seating::Full && misses_a_peer && !self.applier.may_vacate() {
             return;

@@ -82,6 +82,8 @@ pub struct Report {
     pub takes_part: Since<9, bool>,
     /// See [`Config::takes_back`](crate::Config::takes_back).
     pub takes_back: Since<9, bool>,
+    /// The peer that an operator has [given up for good](crate::Config::is_absent_for_good).
+    pub lost_peer: Since<9, Option<usize>>,
 }
 
 impl Survey {
@@ -99,6 +101,7 @@ impl Survey {
             holders: Since(None),
             takes_part: Since(false),
             takes_back: Since(false),
+            lost_peer: Since(None),
         }
     }
 }

@@ -114,6 +114,49 @@ fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
 }
 
 #[test]
+fn an_operators_word_to_the_survivor_also_ends_the_recovery_of_the_vacant_seat() {
+    check(3, async |mut cluster| {
+        cluster.has_version_9 = true;
+        let [survivor, lost, absent] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        cluster.machines[lost].kill();
+        cluster.world.heal();
+        cluster.start(absent).await;
+        cluster.start_without(survivor, lost).await;
+        cluster.holds(15 * SECOND, "it waits for a peer that may return", || !cluster.takes_part(absent)).await;
+        cluster.start_without_for_good(survivor, lost).await;
+        cluster.commit(3).await;
+        assert_eq!(cluster.history().len(), 11);
+    });
+}
+
+#[test]
+fn an_operators_word_ends_once_the_lost_seat_is_filled_again() {
+    check(3, async |cluster| {
+        let [survivor, lost, absent] = vacate(&cluster).await;
+        cluster.machines[lost].wipe();
+        cluster.world.heal();
+        cluster.start_without_for_good(survivor, lost).await;
+        cluster.until("all seats vote", || cluster.leads(survivor)).await;
+        cluster.start(lost).await;
+        cluster.converge().await;
+
+        cluster.separate(absent, survivor);
+        cluster.separate(absent, lost);
+        sleep(VACATE_AFTER + 3 * SECOND).await;
+        cluster.machines[survivor].set_disk_full(true);
+        drop(cluster.propose(cluster.leader().await));
+        cluster.until("it fails", || cluster.has_failed(survivor)).await;
+        cluster.machines[lost].kill();
+        cluster.world.heal();
+        cluster.machines[survivor].set_disk_full(false);
+        cluster.holds(15 * SECOND, "nobody leads", || !cluster.leads(survivor) && !cluster.leads(absent)).await;
+        cluster.start(lost).await;
+        cluster.converge().await;
+    });
+}
+
+#[test]
 fn a_survivor_that_was_only_down_misses_nothing_that_was_committed() {
     check(3, async |cluster| {
         let [forgetful, down, absent] = vacate(&cluster).await;
