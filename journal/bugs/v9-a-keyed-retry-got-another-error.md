@@ -9,4 +9,5 @@ does not learn the first copy's epoch, so its error has the member only for Java
 
 **The test.** `a_keyed_write_from_before_the_upgrade_fails_in_the_words_of_the_last_release`.
 
-**What it cost.** Until the upgrade is finished, Java's high-level client cannot print the error of a request that has a key. Its retry of a failed change to the catalog gains the member if the upgrade is finished in between.
+**What it cost.** At first, Java's high-level client could not print the error of a request with a key until the upgrade was finished. That client now always gets the member
+(`the_error_of_a_keyed_request_has_a_uuid_before_an_upgrade_is_finished`). So for it alone, a retry through a gateway of the other build differs by that member.

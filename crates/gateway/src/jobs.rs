@@ -28,11 +28,6 @@ impl Gateway {
             || timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.is_ok_and(|view| view.is_ok_and(shows))
     }
 
-    /// Whether this gateway has heard that the cluster has reached a version.
-    pub fn is_known_to_be_at(&self, version: ClusterVersion) -> bool {
-        self.0.coordinator.roster().cluster_version >= version
-    }
-
     /// Refuses a feature until the cluster has version 8.
     pub async fn require_version_8(&self, feature: &str, timeout: Duration) -> Result<(), Error> {
         if self.is_at(ClusterVersion::V8, timeout).await? {

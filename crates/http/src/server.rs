@@ -14,7 +14,6 @@ use epochal_api::reply::{Body, Reply, accepts_gzip, needs_bare_errors};
 use epochal_api::request::{Deadline, Request};
 use epochal_api::route::{route, work};
 use epochal_api::warnings::Warnings;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
@@ -236,7 +235,7 @@ impl Server {
         };
         let reply = outcome.unwrap_or_else(|failure| {
             // A retry does not learn which build may have answered the first copy, so only the client that needs it gets one.
-            let has_uuid = !has_key || needs_bare_errors && self.gateway.is_known_to_be_at(ClusterVersion::V9);
+            let has_uuid = !has_key || needs_bare_errors;
             failure.for_request(has_key).with_uuid(has_uuid).into()
         });
         let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };

@@ -222,9 +222,12 @@ fn meaning_of(shared: &Shared) -> Vec<u8> {
 }
 
 /// See [`Failure::with_uuid`]. It goes by the epoch of the results, since an upgrade may be finished between two copies.
+/// Java's client cannot do without one.
 async fn errors_have_uuids(request: &Request<'_>, outcomes: &[WriteOutcome]) -> bool {
     match outcomes.iter().find(|outcome| outcome.result.is_err()) {
-        Some(failed) if request.headers.contains_key("idempotency-key") => {
+        Some(failed)
+            if request.headers.contains_key("idempotency-key") && !crate::reply::needs_bare_errors(request.headers) =>
+        {
             Box::pin(request.gateway.was_at(ClusterVersion::V9, failed.epoch, request.deadline.left())).await
         }
         _ => true,

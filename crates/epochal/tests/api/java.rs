@@ -2,9 +2,11 @@
 
 use super::*;
 
+const AGENT: &str = "Apache-HttpAsyncClient/4.1.5 (Java/17.0.15)";
+
 fn shop() -> (Server, Client) {
     let server = Server::start();
-    let client = server.client().with_header("User-Agent", "Apache-HttpAsyncClient/4.1.5 (Java/17.0.15)");
+    let client = server.client().with_header("User-Agent", AGENT);
     let fields = json!({"tag": {"type": "keyword"}, "price": {"type": "double"}, "listed": {"type": "date"}});
     let aliases = json!({"live": {"is_write_index": null}});
     client.put("/shop", json!({"mappings": {"properties": fields}, "aliases": aliases})).ok();
@@ -92,4 +94,15 @@ fn a_task_is_rethrottled_and_cancelled_in_its_spelling() {
     assert_eq!(client.send("POST", &path, "").ok()["tasks"].as_array().unwrap().len(), 1);
     client.send("POST", &format!("/_tasks/_cancel?task_id={task}&wait_for_completion=true"), "").ok();
     assert_eq!([task, other].map(|it| client.get(&format!("/_tasks/{it}")).ok()["completed"].take()), [true, false]);
+}
+
+#[test]
+fn the_error_of_a_keyed_request_has_a_uuid_before_an_upgrade_is_finished() {
+    let server = Server::start_at(epochal_compat::ClusterVersion::V8);
+    let client = server.client().with_header("User-Agent", AGENT);
+    client.put("/shop/_doc/1", json!({})).ok();
+    for (path, status) in [("/shop/_create/1", 409), ("/shop", 400)] {
+        let answer = client.with_header("Idempotency-Key", path).put(path, json!({})).expect(status);
+        assert_eq!(answer["error"]["index_uuid"], "_na_", "{answer}");
+    }
 }
