@@ -40,6 +40,9 @@ The referee dates a write of unknown outcome by the `_epoch` that it reads back,
 
 All three missed the limits on latency, on a machine with a load of about 150. The first two were of the tests' build.
 
+It was run twice more at its own size and rates, on a release build of 23bd853a with six nodes on three cores: `NODES=6 RATE=500 SEED=6801 bench/scenarios/jobs reindex 1000000 --check 20000`,
+and seed 6802 with all of its 152,166 searches compared. None was inexact, and both switches succeeded at once. So it has only been seen in a build that the referee could not date writes in, and that was never released.
+
 ## The scan's end recedes
 
 [At ten million listings](../../results/jobs.md#the-live-reindex), the copy slowed from 22,500 to 12,900 listings a second. The likely cause is that a step read one page of each partition, however few of its documents still needed copying.

@@ -83,7 +83,8 @@ def searches():
         for clauses in [{"filter": [priced, cheap]}, {"filter": cheap}, {"must_not": {"script": script("doc['price'].empty || doc['price'].value < 20")}},
                         {"filter": {"script": script(PRICE + " price(params.ways, doc) > 25", WAYS)}}]:
             yield {"query": {"bool": {"must": query, **clauses}}, "sort": "n", "aggs": {"tags": {"terms": {"field": "tags"}}}}
-        for source in ["_score * Math.log(2 + doc['n'].value)", "1 / (1 + _score) + doc['n'].value / 1e4", "saturation(doc['n'].value, 50)", "doc['price'].value", "-1"]:
+        for source in ["_score * Math.log(2 + doc['n'].value)", "1 / (1 + _score) + doc['n'].value / 1e4", "saturation(doc['n'].value, 50)", "doc['price'].value", "-1",
+                       "sigmoid(doc['n'].value, 50, 2)", *(f"decayNumeric{shape}(100, 200, 10, 0.5, doc['n'].value)" for shape in ("Gauss", "Exp", "Linear"))]:
             yield {"query": {"script_score": {"query": query, "boost": 2, **script(source)}}, "sort": ["_score", "n"]}
             yield {"query": {"function_score": {"query": query, "functions": [{"filter": priced, "script_score": script(source)}, {"weight": 2}]}}, "sort": ["_score", "n"]}
 
