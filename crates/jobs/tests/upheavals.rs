@@ -92,7 +92,7 @@ async fn play(rig: &Rig<'_>, kind: Kind) {
             pause_for(world, async {
                 let _alone = upheaval_under_way.lock().await;
                 for _ in 0..=rig.below(2) {
-                    world.suffer(Upheaval::ALL[rig.below(Upheaval::ALL.len())]).await;
+                    world.suffer(Upheaval::draw(rig)).await;
                 }
             })
             .await;

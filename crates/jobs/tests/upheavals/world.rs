@@ -16,50 +16,39 @@ pub const DOCUMENTS: u64 = 24;
 const EDITED: &str = "shop-23";
 const VERSIONED: &str = "_doc/sold?version_type=external&version=";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Upheaval {
-    Delete,
-    Remake,
-    MoveAlias,
-    Switch,
-    ChangeScript,
-    DeleteScript,
-    MapField,
-    BeStrict,
-    BlockWrites,
-    BeReadOnly,
-    Close,
-    Edit,
-    DeleteByVersion,
-    ClosePins,
-    Cancel,
+/// Each is drawn so many times as often.
+macro_rules! upheavals {
+    ($($name:ident: $weight:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Upheaval {
+            $($name,)*
+        }
+
+        impl Upheaval {
+            pub fn draw(rig: &Rig) -> Upheaval {
+                let all = [$(&[Upheaval::$name; $weight][..],)*].concat();
+                all[rig.below(all.len())]
+            }
+        }
+    };
 }
 
-impl Upheaval {
-    pub const ALL: &[Upheaval] = {
-        use Upheaval::*;
-        &[
-            Delete,
-            Remake,
-            Remake,
-            Remake,
-            MoveAlias,
-            MoveAlias,
-            Switch,
-            Switch,
-            ChangeScript,
-            DeleteScript,
-            MapField,
-            BeStrict,
-            BlockWrites,
-            BeReadOnly,
-            Close,
-            Edit,
-            DeleteByVersion,
-            ClosePins,
-            Cancel,
-        ]
-    };
+upheavals! {
+    Delete: 1,
+    Remake: 3,
+    MoveAlias: 2,
+    Switch: 2,
+    ChangeScript: 1,
+    DeleteScript: 1,
+    MapField: 1,
+    BeStrict: 1,
+    BlockWrites: 1,
+    BeReadOnly: 1,
+    Close: 1,
+    Edit: 1,
+    DeleteByVersion: 1,
+    ClosePins: 1,
+    Cancel: 1,
 }
 
 /// An index that one of the two names has meant. It has an alias of its own, which follows it through every switch.
