@@ -1,5 +1,7 @@
 # A document that was too costly chose a field's type
 
+[A later fix](v8-m10-a-rehearsal-was-trusted.md) has replaced this one and its tests.
+
 **How it showed.** An independent test of writes sent `"weight": 2` beside 900,000 words, and got a 400. The field was a `long` all the same: `too_costly_document_chooses_the_type.py`.
 
 **The cause.** A rehearsal left a source that is too costly even without its new fields to its partition, which alone knows what the old version has cost.

@@ -1,4 +1,4 @@
-# K50: A switch read again all that it had followed, and still may not end
+# K50: A switch read again all that it had followed, and did not end
 
 **How it showed.** The benchmark of [the live reindex](../features/a-live-reindex.md#the-scans-end-recedes) stayed in the phase `copying` under edits that took all cores.
 
@@ -12,8 +12,11 @@
 | 4 | 11,000 to 12,000, twice | 20 and 16 s | 15 and 17 s |
 | 1 | All that it took, about 7,000 | Not done in 60 s | Not done in 60 s |
 
-To end in the last case, the task would have to slow its clients' writes down. That was not tried, and it remains a known issue.
+To end in the last case, the task would have to slow its clients' writes down. It now does so.
 
-**The test.** `the_scan_does_not_read_the_documents_that_have_been_followed` counts the bytes that the partitions send.
+**The second fix.** A task whose steps have been swamped by changes for 20 s has the leader delay each batch for its source, by 50 ms at first and by a second at most (`jobs/live/brake.rs`).
+The hold of a switch could not serve, since it is asked for once in a step, and a swamped step lasts longer than writes can wait. Clients that keep more in flight than the cluster applies in about two seconds are not slowed by this.
 
-**What it cost.** Nothing.
+**The tests.** `a_switch_ends_though_edits_come_faster_than_it_can_follow_them` and `switch_never_ends_under_heavy_edits.py` are for the second fix. `the_scan_does_not_read_the_documents_that_have_been_followed` counts the bytes that the partitions send.
+
+**What it cost.** Beside such a task, a write to its source, or one in the same batch, takes up to two seconds longer. It needs cluster version 9.

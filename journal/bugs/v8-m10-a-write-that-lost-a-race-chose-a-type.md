@@ -1,5 +1,7 @@
 # A write that lost a race, or was refused as a whole, chose a field's type
 
+[A later fix](v8-m10-a-rehearsal-was-trusted.md) deals with what this one left.
+
 The author of [the fix for M10](v8-m10-what-was-never-stored-chose-a-type.md) knew that it left this. A `_create` with `"weight": 2` was overtaken and got a 409, or a request got a 503. The field was a `long`
 all the same, so a later 2.5 counted as 2. Any `index` of a missing document with an `if_seq_no` of 0 did that too, for the sake of `import`.
 

@@ -96,6 +96,8 @@ pub enum JobEffect {
     CopyToNew(IndexId, IndexId),
     /// Finish a restore's fills, and have its templates and scripts replace their namesakes. From cluster version 9.
     Reveal(FillChange, Arc<GlobalState>),
+    /// Has each batch for the source of a live reindex wait so long, for a while. From cluster version 9.
+    SlowWrites(IndexId, Duration),
 }
 
 /// What a backup holds beside its indexes.

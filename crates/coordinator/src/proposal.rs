@@ -1,6 +1,6 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::{DocumentHash, Grounds, Growth, JobChange, JobId, JobState, JobStep, Limits, Pin, Roster, Target};
+use crate::{Footprint, Grounds, Growth, JobChange, JobId, JobState, JobStep, Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Alias, AliasChange, Application, Epoch, EpochHead, Error, Fill, FillChange, Grouping, IdempotencyKey, Index,
@@ -250,10 +250,12 @@ pub struct Batch {
     pub second_try: Since<7, Option<Sender>>,
     /// Set if the gateway has refused some of their writes for what its catalog lacked.
     pub grounds: Since<7, Option<Grounds>>,
-    /// The documents that their writes name, unless those are [too many](crate::MAX_LISTED_DOCUMENTS).
-    pub documents: Since<9, Option<Vec<DocumentHash>>>,
+    /// What their writes may change.
+    pub footprint: Since<9, Option<Footprint>>,
     /// Set if it is one request, which brings new fields.
     pub growth: Since<9, Option<Box<Growth>>>,
+    /// Stands for that request in this and all of its later batches, even if those bring no field.
+    pub contestant: Since<9, Option<u128>>,
 }
 
 /// Who wants a write. Neither waits for what the other has cost.
@@ -332,6 +334,9 @@ pub enum Outcome {
     Ticked(Option<WallTime>),
     /// Where a job stands.
     Job(Box<JobState>),
+    /// Nothing was done, as the batch's [premise](crate::Premise) of this epoch may not hold. It may be proposed again under
+    /// the same id, with that of a later epoch. From cluster version 9.
+    Overtaken(Epoch),
 }
 
 /// Why a request with an idempotency key was left out.

@@ -14,11 +14,14 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobId, JobState, JobStep, NewJob, RunId};
 use epochal_model::ErrorKind;
 use epochal_platform::Task;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
+/// A gateway that has not heard from the replicas in this time leaves jobs to others.
+pub(crate) const LOOK_FOR_REPLICAS: Duration = Duration::from_secs(3);
 /// How often a run whose client waits looks at the job, while another has the lease.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// A change of the lease has a bookmark refused once. So many refusals mean that a batch stands in its way.
@@ -69,6 +72,7 @@ impl<J: Job> Run<J> {
     async fn all_steps(&mut self, mut stage: Stage<J::Cursor>) -> Result<JobAnswer> {
         let mut refusals = 0;
         loop {
+            let is_new = matches!(stage, Stage::New);
             let next = match stage {
                 Stage::New => self.begin_job().await?,
                 Stage::Running(cursor) => self.advance(cursor, refusals).await?,
@@ -78,7 +82,13 @@ impl<J: Job> Run<J> {
             if self.wants_record(&next.stage) && self.step.key.is_none() {
                 self.step.key = Some(self.step.sent.random_key());
             }
-            stage = if self.step.key.is_some() { self.keep(number, next).await? } else { next.stage };
+            let kept = if self.step.key.is_some() { self.keep(number, next).await } else { Ok(next.stage) };
+            // This gateway has stalled since it opened the pin. Nothing rests on that yet, nor on a key that it has made up.
+            if is_new && kept.as_ref().is_err_and(Failure::is_pin_missing) {
+                (stage, self.step.key) = (Stage::New, self.step.key.filter(|_| number > 0));
+                continue;
+            }
+            stage = kept?;
             // An earlier run has applied a batch of this step, which the counts must not leave out.
             refusals = if self.step.bookmark.step >= number { 0 } else { refusals + 1 };
         }
@@ -264,7 +274,8 @@ impl<J: Job> Run<J> {
     fn note(&mut self, JobState { bookmark, job, .. }: &JobState) -> Result<Stage<J::Cursor>> {
         self.step.effect = job.as_ref().and_then(|job| job.effect.clone());
         if job.is_some() {
-            self.step.news.send_modify(|news| news.job.clone_from(job));
+            let step = bookmark.as_ref().map_or(0, |bookmark| bookmark.step);
+            self.step.news.send_modify(|news| (news.job, news.step) = (job.clone(), step));
         }
         if let Some(JobAnswer { status, body }) = job.as_ref().and_then(|job| job.answer.clone()) {
             return Ok(Stage::Ended { status, body });
@@ -275,15 +286,29 @@ impl<J: Job> Run<J> {
     }
 }
 
-/// Keeps the lease during a long step or a wait, and learns of operators' orders.
+/// Keeps the lease during a long step or a wait, and learns of operators' orders. It lets the lease run out while the job
+/// stands still and its gateway is cut off from the replicas.
 async fn heartbeat(gateway: Gateway, job: JobId, run: RunId, news: watch::Sender<News>) {
-    loop {
-        sleep(HEARTBEAT).await;
-        let lets_go = news.borrow().lets_go;
-        if !lets_go
-            && let Ok(JobState { job: Some(job), .. }) = gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await
-        {
-            news.send_modify(|news| news.job = Some(job));
+    let is_cut_off = AtomicBool::new(false);
+    let beat = async {
+        loop {
+            sleep(HEARTBEAT).await;
+            let lets_go = news.borrow().lets_go || is_cut_off.load(Relaxed);
+            if !lets_go
+                && let Ok(JobState { job: Some(job), .. }) =
+                    gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await
+            {
+                news.send_modify(|news| news.job = Some(job));
+            }
         }
-    }
+    };
+    let look_out = async {
+        loop {
+            let step = news.borrow().step;
+            sleep(LOOK_FOR_REPLICAS).await;
+            let stands_still = news.borrow().step == step;
+            is_cut_off.store(stands_still && !gateway.reaches_replicas(LOOK_FOR_REPLICAS).await, Relaxed);
+        }
+    };
+    futures::future::join(beat, look_out).await;
 }

@@ -1,7 +1,7 @@
 //! Starts the jobs that clients ask for, and resumes those that no gateway is running.
 
 use crate::live::LiveReindex;
-use crate::run::Run;
+use crate::run::{LOOK_FOR_REPLICAS, Run};
 use crate::step::{PATIENCE, Sent};
 use crate::{Job, Step, by_query, tasks};
 use epochal_api::reply::Reply;
@@ -142,7 +142,7 @@ async fn resume<J: Job>(context: Arc<J::Context>, gateway: Gateway, info: JobInf
     let sender = (key.owner.0.unwrap_or_default(), key.application.0);
     let sent = Sent::new(gateway.clone(), request, sender, account, deadline)?;
     let mut job = J::parse(&context, &mut sent.whole()?)?;
-    if !job.is_fit(&info).await {
+    if !(gateway.reaches_replicas(LOOK_FOR_REPLICAS).await && job.is_fit(&info).await) {
         return Ok(());
     }
     let id = RunId(gateway.host().random());

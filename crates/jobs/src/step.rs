@@ -81,6 +81,8 @@ pub(crate) struct News {
     /// Whether it waits out failures, and so no longer ends with its client's `timeout`.
     pub is_patient: bool,
     pub job: Option<JobInfo>,
+    /// That of its last bookmark, if it is on record.
+    pub step: u64,
     /// Whether it lets its lease run out.
     pub lets_go: bool,
 }
@@ -233,6 +235,11 @@ impl Step {
     /// Whether it is a task, which clients may have been told of.
     pub(crate) fn is_on_record(&self) -> bool {
         self.news.borrow().job.is_some()
+    }
+
+    /// Whether a cursor has been kept since it came on record. A request may get there just as a copy has it start over.
+    pub(crate) fn has_run_as_a_task(&self) -> bool {
+        self.news.borrow().job.as_ref().is_some_and(|job| !job.progress.is_empty())
     }
 
     /// Whether it has been asked to stop. A step that waits for long should look.

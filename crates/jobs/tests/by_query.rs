@@ -194,3 +194,52 @@ fn a_request_that_has_only_passed_over_documents_is_a_task() {
         assert_eq!(join(update, cancel).await.0["canceled"], "by user request");
     });
 }
+
+#[test]
+fn a_size_of_zero_is_refused() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let copy = r#"{"source": {"index": "shop", "size": 0}, "dest": {"index": "copy"}}"#;
+        for (path, body) in [
+            ("shop/_delete_by_query?q=*", r#"{"size": 0}"#),
+            ("shop/_update_by_query?scroll_size=0", ""),
+            ("_reindex", copy),
+        ] {
+            assert_eq!(rig.insist(&format!("POST /{path}"), body).await.0, 400, "{path}");
+        }
+        assert_versions(rig, "shop", 1).await;
+    });
+}
+
+#[test]
+fn a_reindex_makes_its_destination_only_if_its_script_writes_there() {
+    for_seeds(2, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        rig.must("PUT /shop/_doc/last", json!({"n": -1})).await;
+        for (script, size, status, is_made) in [
+            ("if (ctx._id == 'last') { ctx._source.a.b = 1 }", 1000, 400, false),
+            ("ctx._index = 'part-' + ctx._source.n % 2", 50, 200, false),
+            ("if (ctx._id != 'last') { ctx.op = 'noop' }", 10, 200, true),
+        ] {
+            let body = json!({"source": {"index": "shop", "size": size}, "dest": {"index": "copy"}, "script": script});
+            assert_eq!(rig.insist("POST /_reindex", &body.to_string()).await.0, status, "{script}");
+            assert_eq!(rig.insist("GET /copy/_count", "").await.1["count"], json!(is_made.then_some(1)), "{script}");
+        }
+    });
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_replicas_leaves_its_task_to_another() {
+    let shape = || Shape::new(["g c dt"; 3]);
+    for_seeds(2, shape, async |rig| {
+        rig.load("shop", DOCUMENTS).await;
+        let line = "POST /shop/_update_by_query?wait_for_completion=false&scroll_size=20&requests_per_second=20";
+        let (_, task) = rig.send(0, line, None, "").await.unwrap();
+        sleep(SECOND * rig.below(3000) as u32 / 1000).await;
+        rig.shunned.set(Some(0));
+        let _cut = rig.cluster.impose(&[0], &Condition::apart_from(&rig.cluster.shape.having(|roles| roles.documents)));
+        let done = tokio::time::timeout(30 * SECOND, rig.wait_for(&task)).await.expect("another gateway resumes it");
+        assert_eq!(done["updated"], DOCUMENTS);
+        assert_versions(rig, "shop", 2).await;
+    });
+}

@@ -71,6 +71,33 @@ fn without_faults_every_first_attempt_at_a_write_succeeds_and_the_first_switch_d
     });
 }
 
+/// Each small patch puts all of a large document in the log of changes, and the task's gateway is far away.
+#[test]
+fn a_switch_ends_though_edits_come_faster_than_it_can_follow_them() {
+    let shape = || epochal_sim::Shape::new(["gcdt g", "gcdt", "gcdt"]).with_sets(1).with_memory(768 << 20);
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"mappings": {"dynamic": false}})).await;
+        rig.must("PUT /shop/_doc/1", json!({"photo": "A".repeat(100_000)})).await;
+        rig.shunned.set(Some(1));
+        let _far = rig.cluster.impose(&[1], &[Condition::SlowNetwork(SECOND / 20)]);
+        let body = json!({"source": {"index": "shop"}, "dest": {"index": "shop-1"}, "delete_source": true});
+        let line = "POST /_reindex/_switch?wait_for_completion=false";
+        let (_, task) = rig.send(1, line, None, &body.to_string()).await.unwrap();
+        let edit = async {
+            for n in 0..2000 {
+                let patch = json!({"doc": {"n": n}}).to_string();
+                let (answer, ()) = join(rig.send(0, "POST /shop/_update/1", None, &patch), sleep(SECOND / 20)).await;
+                assert_eq!(answer.unwrap().0, 200);
+            }
+        };
+        tokio::select! {
+            biased;
+            done = rig.wait_for(&task) => assert_eq!(done["switched"], true, "{done}"),
+            () = edit => panic!("it has not ended: {}", rig.get("/_tasks?detailed").await),
+        }
+    });
+}
+
 /// Begins a slow switch of `shop` to `shop-1`, and returns once that has copied something.
 async fn start_slowly(rig: &Rig<'_>) -> Json {
     let task = start(rig, 1, "1", true).await;
@@ -444,7 +471,8 @@ fn a_switch_begins_again_once_full_disks_have_had_its_changes_dropped() {
 
 #[test]
 fn the_retry_of_a_switch_takes_the_first_copys_index_only_if_the_source_is_as_it_was() {
-    for (dynamic, status) in [("true", 200), ("strict", 400)] {
+    let view = json!({"properties": {"state": {"type": "keyword", "fields": {"words": {"type": "text"}}}}});
+    for (change, status) in [(json!({"dynamic": "true"}), 200), (json!({"dynamic": "strict"}), 400), (view, 400)] {
         for_seeds(1, shape, async |rig| {
             rig.load("shop", 1).await;
             let body =
@@ -457,8 +485,27 @@ fn the_retry_of_a_switch_takes_the_first_copys_index_only_if_the_source_is_as_it
             };
             assert_eq!(join(send(0), kill).await.0, None);
             rig.cluster.lift(slow);
-            rig.must("PUT /shop/_mapping", json!({"dynamic": dynamic})).await;
+            rig.must("PUT /shop/_mapping", &change).await;
             assert_eq!(send(1).await.unwrap().0, status);
         });
     }
+}
+
+#[test]
+fn a_switch_does_not_undo_a_multi_field_that_is_mapped_as_it_begins() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let body = json!({"source": {"index": "shop"}, "dest": {"index": "copy"}, "delete_source": true}).to_string();
+        let slow = rig.cluster.impose(&[0], &[Condition::SlowNetwork(SECOND / 10)]);
+        let remap = async {
+            while rig.send(2, "GET /copy", None, "").await.unwrap().0 != 200 {}
+            let frozen = rig.cluster.impose(&[0], &[Condition::Frozen]);
+            rig.shunned.set(Some(0));
+            let state = json!({"type": "keyword", "fields": {"words": {"type": "text"}}});
+            rig.must("PUT /shop/_mapping", json!({"properties": {"state": state}})).await;
+            [slow, frozen].map(|it| rig.cluster.lift(it))
+        };
+        let (status, answer) = join(rig.send(0, "POST /_reindex/_switch", None, &body), remap).await.0.unwrap();
+        assert!(status == 400 && answer.to_string().contains("would undo"), "{answer}");
+    });
 }

@@ -16,11 +16,13 @@ async fn type_of(rig: &Rig<'_>, field: &str) -> Json {
 fn a_write_that_loses_a_race_for_its_document_maps_nothing() {
     for_seeds(2, shape, async |rig| {
         rig.load("shop", 30).await;
-        let mut losses = [0; 2];
+        let mut losses = [0; 3];
         for id in 0..30 {
             let (created, patched) = (format!("created{id}"), format!("patched{id}"));
             let (create, patch) = (format!("PUT /shop/_create/new-{id}"), format!("POST /shop/_update/{id}"));
+            let (routed, index) = (format!("routed{id}"), format!("PUT /shop/_doc/routed-{id}"));
             let races = [
+                (&routed, &index, json!({&routed: 2}), format!("{index}?routing=oak"), "{}"),
                 (&created, &create, json!({&created: 2}), create.clone(), "{}"),
                 (&patched, &patch, json!({"doc": {&patched: 2}}), format!("DELETE /shop/_doc/{id}"), ""),
             ];
@@ -109,26 +111,163 @@ fn an_update_by_a_query_keeps_the_fractions_of_a_new_field() {
     });
 }
 
-/// Sends a new field beside a text that is too costly to index.
-fn assert_too_costly_maps_nothing(id: &str) {
+fn words(count: usize) -> String {
+    String::from_iter((0..count).map(|number| format!("w{number} ")))
+}
+
+fn item(verb: &str, id: impl ToString, body: Json) -> String {
+    format!("{}\n{body}\n", json!({verb: {"_id": id.to_string()}}))
+}
+
+/// Tells whether the item of a bulk that has brought a field was stored.
+async fn assert_mapped_just_if_stored(rig: &Rig<'_>, field: &str, item: &Json) -> bool {
+    let is_stored = item.as_object().unwrap().values().all(|it| it["error"].is_null());
+    assert_eq!(!type_of(rig, field).await.is_null(), is_stored, "{field}: {item}");
+    is_stored
+}
+
+#[test]
+fn a_write_that_is_too_costly_maps_nothing() {
     for_seeds(1, shape, async |rig| {
         rig.must("PUT /shop", json!({"mappings": {"properties": {"text": {"type": "text"}}}})).await;
         rig.must("PUT /shop/_doc/old", json!({"text": "oak"})).await;
-        let text = String::from_iter((0..900_000).map(|number| format!("w{number} ")));
-        let (status, answer) =
-            rig.insist(&format!("PUT /shop/_doc/{id}"), &json!({"weight": 2, "text": text}).to_string()).await;
-        assert_eq!(status, 400, "{answer}");
-        assert!(type_of(rig, "weight").await.is_null(), "its field has been mapped");
+        let source = json!({"weight": 2, "text": words(900_000)});
+        let patch = json!({"doc": source});
+        for (path, body) in [("_doc/new", &source), ("_doc/old", &source), ("_update/old", &patch)] {
+            let (status, answer) = rig.insist(&format!("POST /shop/{path}"), &body.to_string()).await;
+            assert_eq!(status, 400, "{answer}");
+            assert!(type_of(rig, "weight").await.is_null(), "{path} has mapped its field");
+        }
+    });
+}
+
+/// The patches of a large document use up all that their request is granted.
+#[test]
+fn an_item_that_gets_a_429_for_its_cost_maps_nothing() {
+    let shape = || Shape::new(["gcdt"; 3]).with_sets(1);
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop/_doc/large", json!({"n": -1, "text": words(100_000)})).await;
+        let mut bulk = String::from_iter((0..40).map(|n| item("update", "large", json!({"doc": {"n": n}}))));
+        bulk += &item("index", "small", json!({"weight": 2}));
+        bulk += &item("update", "large", json!({"doc": {"height": 2}}));
+        let items = rig.must("POST /shop/_bulk?timeout=1m", bulk).await["items"].take();
+        assert_eq!(items[39]["update"]["status"], 429);
+        assert_mapped_just_if_stored(rig, "weight", &items[40]).await;
+        assert!(!assert_mapped_just_if_stored(rig, "height", &items[41]).await);
     });
 }
 
 #[test]
-fn a_new_document_that_is_too_costly_maps_nothing() {
-    assert_too_costly_maps_nothing("new");
+fn a_bulk_is_taken_whole_though_hundreds_of_its_documents_bring_fields() {
+    for_seeds(1, shape, async |rig| {
+        let document = |id: usize| item("create", id, json!({"text": words(50), format!("f{}", id / 4): id}));
+        let answer = rig.must("POST /shop/_bulk", String::from_iter((0..3000).map(document))).await;
+        assert_eq!(answer["errors"], false);
+    });
 }
 
 #[test]
-#[should_panic(expected = "its field has been mapped")]
-fn an_edit_that_is_too_costly_maps_nothing() {
-    assert_too_costly_maps_nothing("old");
+fn a_write_that_is_overtaken_again_and_again_neither_fails_for_that_nor_leaves_a_field() {
+    let shape = || Shape::new(["g gcdt", "gcdt", "gcdt"]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let count = async |node| loop {
+            rig.send(node, "POST /shop/_update/0", None, r#"{"script": "ctx._source.n += 1"}"#).await.unwrap();
+        };
+        let bring_field = async |number| {
+            let field = format!("f{number}");
+            // Every other one is sure to add its field. The rest may fail for one that no rehearsal has foreseen,
+            // but not with a 429, which their keys would keep.
+            let modulus = 1 + number % 2;
+            let script =
+                format!("if (ctx._source.n % {modulus} == 0) {{ ctx._source.{field} = 2 }} else {{ ctx.op = 'noop' }}");
+            let body = json!({"script": script, "upsert": {"unused": 1}}).to_string();
+            let (status, answer) = rig.send(0, "POST /shop/_update/0", Some(&field), &body).await.unwrap();
+            assert!(status == 200 || (status, modulus) == (409, 2), "{answer}");
+            assert_eq!(type_of(rig, &field).await.is_null(), answer["result"] != "updated", "{field}: {answer}");
+        };
+        let bring_fields = async {
+            for number in 0..20 {
+                bring_field(number).await;
+            }
+            join_all((20..60).map(bring_field)).await;
+        };
+        tokio::select! {
+            biased;
+            _ = join_all([1, 2, 3].map(count)) => {}
+            () = bring_fields => {}
+        }
+    });
+}
+
+/// It is stopped as it stages its writes, for less time than the coordinator remembers rivals, and for more.
+#[test]
+fn an_item_of_a_large_bulk_that_loses_its_document_maps_nothing() {
+    let shape = || Shape::new(["g gcdt", "gcdt", "gcdt"]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        for (field, rivals, stall) in [("weight", 2100, SECOND), ("height", 1, 9 * SECOND)] {
+            let creates = |ids: std::ops::Range<usize>, body: Json| {
+                String::from_iter(ids.map(|id| item("create", format!("{field}{id}"), body.clone())))
+            };
+            let bulk = creates(0..1, json!({field: 2})) + &creates(1..2100, json!({"n": 1}));
+            let sent = rig.cluster.bytes_sent(&[0]);
+            let overtake = async {
+                while rig.cluster.bytes_sent(&[0]) < sent + bulk.len() / 2 {
+                    sleep(SECOND / 1000).await;
+                }
+                let frozen = rig.cluster.impose(&[0], &[Condition::Frozen]);
+                rig.send(1, "POST /shop/_bulk", None, &creates(0..rivals, json!({}))).await.unwrap();
+                sleep(stall).await;
+                rig.cluster.lift(frozen);
+            };
+            let (answer, ()) = join(rig.send(0, "POST /shop/_bulk?timeout=1m", None, &bulk), overtake).await;
+            assert!(!assert_mapped_just_if_stored(rig, field, &answer.unwrap().1["items"][0]).await);
+        }
+    });
+}
+
+#[test]
+fn a_request_with_many_fields_for_several_indexes_maps_none_if_it_is_refused() {
+    let shape = || Shape::new(["gc dt"; 3]);
+    for_seeds(1, shape, async |rig| {
+        let source = Json::from_iter((0..400).map(|number| (format!("{number:f>200}"), json!(2))));
+        let mut bulk = String::new();
+        for index in ["shop", "other"] {
+            rig.load(index, 1).await;
+            bulk += &format!("{}\n{source}\n", json!({"index": {"_index": index}}));
+        }
+        let stopped = rig.cluster.impose(&rig.cluster.shape.having(|roles| roles.documents), &[Condition::Frozen]);
+        assert!([429, 503].contains(&rig.send(0, "POST /_bulk", None, &bulk).await.unwrap().0));
+        rig.cluster.lift(stopped);
+        rig.must("POST /shop/_doc", json!({})).await;
+        assert!(type_of(rig, &format!("{:f>200}", 0)).await.is_null());
+        assert_eq!(rig.must("POST /_bulk", bulk).await["errors"], false);
+    });
+}
+
+#[test]
+fn a_patch_that_is_refused_for_an_old_value_maps_nothing() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 1).await;
+        let state = json!({"type": "keyword", "fields": {"number": {"type": "integer"}}});
+        rig.must("PUT /shop/_mapping", json!({"properties": {"state": state}})).await;
+        assert_eq!(rig.insist("POST /shop/_update/0", r#"{"doc": {"weight": 2}}"#).await.0, 400);
+        assert!(type_of(rig, "weight").await.is_null());
+    });
+}
+
+#[test]
+fn a_patch_that_brings_a_field_is_judged_together_with_its_document() {
+    for shape in [shape(), shape().of_previous_build()] {
+        for_seeds(
+            1,
+            || shape.clone(),
+            async |rig| {
+                rig.must("PUT /shop", json!({"mappings": {"properties": {"at": {"type": "geo_point"}}}})).await;
+                rig.must("PUT /shop/_doc/1", json!({"at": {"lat": 1, "lon": 2}})).await;
+                rig.must("POST /shop/_update/1", json!({"doc": {"at": {"lat": 5}, "moved": true}})).await;
+            },
+        );
+    }
 }

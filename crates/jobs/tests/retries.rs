@@ -5,6 +5,7 @@ use crate::rig::{Rig, SECOND, for_seeds, text};
 use epochal_sim::Condition;
 use futures::future::{join, join_all};
 use serde_json::{Value as Json, json};
+use std::time::Duration;
 use tokio::time::sleep;
 
 async fn slow_task(rig: &Rig<'_>) -> String {
@@ -77,24 +78,72 @@ fn a_keyed_write_from_before_the_upgrade_fails_in_the_words_of_the_last_release(
     });
 }
 
-/// The requests begin a little apart, so that the stall finds one at every point before its first batch.
+/// Each client updates the document of its number through gateway 0. They begin a little apart, so that the stall finds
+/// one at every point before its first batch.
+async fn stall_until_pins_have_ended(rig: &Rig<'_>, (apart, length): (Duration, Duration), update: impl AsyncFn(u32)) {
+    const CLIENTS: u32 = 80;
+    rig.load("shop", CLIENTS as usize).await;
+    let client = async |id: u32| {
+        sleep(apart * id).await;
+        update(id).await;
+    };
+    let stall = async {
+        sleep(apart * CLIENTS).await;
+        rig.cluster.hold(&[0], &[Condition::Frozen], length).await;
+    };
+    join(join_all((0..CLIENTS).map(client)), stall).await;
+    assert!(rig.contents("shop").await.1.values().all(|(version, _)| *version == 2));
+}
+
 #[test]
 fn a_request_by_a_query_whose_gateway_stalls_until_its_pin_has_ended_is_applied_by_a_retry() {
     for_seeds(1, shape, async |rig| {
-        const CLIENTS: u32 = 80;
-        rig.load("shop", CLIENTS as usize).await;
-        let client = async |id: u32| {
-            sleep(SECOND * id / 1000).await;
+        let update = async |id| {
             let line = format!("POST /shop/_update_by_query?q=n:{id}");
             keyed(rig, 0, &line).await;
             let (status, answer) = keyed(rig, 1, &line).await;
             assert_eq!((status, &answer["updated"]), (200, &json!(1)), "{answer}");
         };
-        let stall = async {
-            sleep(SECOND * CLIENTS / 1000).await;
-            rig.cluster.hold(&[0], &[Condition::Frozen], 66 * SECOND).await;
+        stall_until_pins_have_ended(rig, (SECOND / 1000, 66 * SECOND), update).await;
+    });
+}
+
+/// A stored script is looked up after the pin has been opened.
+#[test]
+fn a_task_whose_gateway_stalls_as_it_begins_does_its_work() {
+    for_seeds(4, shape, async |rig| {
+        rig.must("PUT /_scripts/add", json!({"script": {"lang": "painless", "source": "ctx._source.n += 100"}})).await;
+        let update = async |id: u32| {
+            let line = format!("POST /shop/_update_by_query?q=n:{id}&wait_for_completion=false");
+            let send = async |node| {
+                let key = Some(&line[..]).filter(|_| id % 2 == 1);
+                rig.send(node, &line, key, r#"{"script": {"id": "add"}}"#).await.unwrap()
+            };
+            // One whose key may have been forgotten is refused.
+            let (_, task) = match send(0).await {
+                (503, _) => send(1).await,
+                answer => answer,
+            };
+            assert_eq!(rig.wait_for(&task).await["updated"], 1);
         };
-        join(join_all((0..CLIENTS).map(client)), stall).await;
-        assert!(rig.contents("shop").await.1.values().all(|(version, _)| *version == 2));
+        stall_until_pins_have_ended(rig, (SECOND / 300, 80 * SECOND), update).await;
+    });
+}
+
+/// Its first page has no batch, since it looks ahead for fractions. The copy comes at many moments around that.
+#[test]
+fn an_early_copy_does_not_fail_a_request_by_a_query() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 6).await;
+        for round in 0..40 {
+            let (source, dest) = (json!({"index": "shop", "size": 4}), format!("copy-{round}"));
+            let body = json!({"source": source, "dest": {"index": dest}, "script": "ctx._source.n += 1"}).to_string();
+            let send = async |(node, after): (usize, u32)| {
+                sleep(SECOND * after / 400).await;
+                let (status, answer) = rig.send(node, "POST /_reindex", Some(&dest), &body).await.unwrap();
+                assert_eq!((status, &answer["created"]), (200, &json!(6)), "{answer}");
+            };
+            join_all([(0, 0), (1, round)].map(send)).await;
+        }
     });
 }

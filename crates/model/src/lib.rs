@@ -104,5 +104,5 @@ pub use variety::{MappingOptions, Variety, feature};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife,
-    Original, Provenance, Unmappable, Update, Write, WriteOutcome, Written,
+    Original, Prepaid, Provenance, Unmappable, Update, Write, WriteOutcome, Written,
 };

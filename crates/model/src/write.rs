@@ -81,12 +81,23 @@ pub struct Extras {
     pub original: Since<8, Option<Original>>,
     /// Set by the gateway if it has mapped only what it expects to be stored. The write fails if it comes to another new field.
     pub is_guarded: Since<9, bool>,
+    /// Set by the gateway if a new field depends on this write.
+    pub prepaid: Since<9, Option<Box<Prepaid>>>,
     /// Set for a copy, and only for its gateway.
     #[serde(skip)]
     pub fractions: Option<Arc<Fractions>>,
     /// The indexes that a copy reads, and that its write must not lead to by any name. It too is only for the gateway.
     #[serde(skip)]
     pub copied_from: Option<Arc<[IndexId]>>,
+}
+
+/// A part of a request's [grant](crate::cost::Grant) that is set aside for one write, so that no other can use it up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepaid {
+    /// What the write is expected to cost.
+    pub cost: u64,
+    /// Those that its document will have. Earlier rows pay for their own places in them.
+    pub columns: Vec<crate::ColumnId>,
 }
 
 /// The paths that hold fractions in some document of a copy, each with the kind that is to hold them.
@@ -416,6 +427,8 @@ pub struct Document {
     pub source: Option<Bytes>,
     /// The [`Original::epoch`], if a live reindex has written it.
     pub original_epoch: Since<8, Option<Epoch>>,
+    /// What it has cost to make. Only a rehearsal of writes is told.
+    pub cost: Since<9, u64>,
 }
 
 impl Document {

@@ -32,7 +32,7 @@ mod tuning;
 pub use home::distrust_replicas;
 pub use node::{Replicas, Stopped};
 pub use partition::{
-    Budget, Edited, Editor, Payer, SetAside, Survivor, Witnesses, cost_of_storing, foresee, read_remains,
+    Budget, Edited, Editor, Forecast, Payer, SetAside, Survivor, Witnesses, forecast, foresee, read_remains,
 };
 pub use routes::{Hedge, Routes};
 pub use timing::{Phase, Timing};

@@ -313,6 +313,7 @@ fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8
         routing,
         source,
         original_epoch: Default::default(),
+        cost: Default::default(),
     };
     let documents = Vec::from_iter(changes.into_iter().map(as_document));
     let (plain, mappings) = render(index, &documents)?;

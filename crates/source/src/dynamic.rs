@@ -10,7 +10,7 @@ use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, excerpt};
 use epochal_compat::ClusterVersion;
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly, too_costly};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
     Error, ErrorKind, Extent, Field, FieldKind, Fractions, MappingChange, MappingOptions, Schema, UnknownFields,
 };
@@ -34,8 +34,6 @@ pub struct Discovery<'a> {
     version: ClusterVersion,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
-    /// See [`Discovery::expect_new_document`].
-    cost_if_new: Option<u64>,
     /// See [`Discovery::without_rules`].
     lacks_rules: bool,
     /// See [`Discovery::barred`].
@@ -61,7 +59,6 @@ impl<'a> Discovery<'a> {
             known,
             version,
             has_precedents: false,
-            cost_if_new: None,
             lacks_rules: false,
             is_barred: false,
             fractions: None,
@@ -102,12 +99,6 @@ impl<'a> Discovery<'a> {
         self.fractions = fractions;
     }
 
-    /// Gives what the next source costs beside its analysis, if it is known to have no precedent. Then it adds nothing if it
-    /// is too costly, whichever fields make it so.
-    pub fn expect_new_document(&mut self, other_cost: Option<u64>) {
-        self.cost_if_new = other_cost;
-    }
-
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
     /// and must not be written. Any other fault of a document is left for its partition to find.
     pub fn read(&mut self, source: &[u8]) -> Result<(), Error> {
@@ -121,6 +112,19 @@ impl<'a> Discovery<'a> {
         source: &[u8],
         leave: Leave,
         take_room: impl FnOnce(usize, usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.read_judged(source, leave, |_, (before, after), check| {
+            check(source).and_then(|()| take_room(before, after))
+        })
+    }
+
+    /// The same, but it is for `judge` to say whether the source fits. That is given the grown mapping, its weights before and
+    /// after, and the usual check of a source.
+    pub fn read_judged(
+        &mut self,
+        source: &[u8],
+        leave: Leave,
+        judge: impl FnOnce(&Schema, (usize, usize), &dyn Fn(&[u8]) -> Result<(), Error>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let Some(start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(()) };
@@ -149,11 +153,13 @@ impl<'a> Discovery<'a> {
             outcome = Err(bad("the metadata field [_doc_count] is not supported; rename it, and use a [sum]".into()));
         }
         let weight = self.weight + schema.weight_beyond(before);
-        let check = || match check_fit(self.version, schema, before, self.cost_if_new, source, leave) {
-            Err(error) if self.cost_if_new.is_some() || !(self.has_precedents && is_too_costly(&error)) => Err(error),
-            _ => take_room(self.weight, weight),
+        let check = |source: &[u8]| match check_fit(self.version, schema, before, source, leave) {
+            Err(error) if self.has_precedents && is_too_costly(&error) => Ok(()),
+            fit => fit,
         };
-        let outcome = outcome.and_then(|()| if schema.extent() != before { check() } else { Ok(()) });
+        if outcome.is_ok() && schema.extent() != before {
+            outcome = judge(schema, (self.weight, weight), &check);
+        }
         outcome.map(|()| self.weight = weight).inspect_err(|_| schema.truncate(before))
     }
 
@@ -205,7 +211,7 @@ impl<'a> Discovery<'a> {
 
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        check_fit(self.version, self.schema(), self.schema().extent(), None, source, leave)
+        check_fit(self.version, self.schema(), self.schema().extent(), source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -280,7 +286,6 @@ fn check_fit(
     version: ClusterVersion,
     schema: &Schema,
     before: Extent,
-    cost_if_new: Option<u64>,
     source: &[u8],
     leave: Leave,
 ) -> Result<(), Error> {
@@ -290,9 +295,7 @@ fn check_fit(
         leave((max_cost / COST_OF_A_BYTE) as usize)?;
         let meter = CostMeter::new(max_cost);
         let outcome = Analysis::default().read_by_rules_of(rules, schema, source, &meter);
-        if cost_if_new.is_some_and(|other| other + meter.spent().min(max_cost) > MAX_DOCUMENT_COST) {
-            return Err(too_costly());
-        } else if !meter.is_over() {
+        if !meter.is_over() {
             return outcome;
         }
         if max_cost == MAX_DOCUMENT_COST {

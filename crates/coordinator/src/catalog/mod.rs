@@ -90,6 +90,8 @@ pub(crate) struct Entry {
     pub fills: Since<8, Arc<Vec<FillSpan>>>,
     /// How many of the changes that `rules` counts had no bearing on unknown fields.
     pub other_rules: Since<8, u64>,
+    /// When a request, and not a document, last changed its mapping.
+    pub remapped: Since<9, Epoch>,
 }
 
 impl Entry {
@@ -200,6 +202,11 @@ impl Catalog {
     /// Whether an index was made after an epoch.
     pub fn is_newer(&self, id: IndexId, epoch: Epoch) -> bool {
         self.entry(id).is_some_and(|entry| entry.created > epoch)
+    }
+
+    /// Whether a request has changed an index's mapping after an epoch of cluster version 9.
+    pub fn was_remapped_after(&self, id: IndexId, epoch: Epoch) -> bool {
+        self.entry(id).is_some_and(|entry| entry.remapped.0 > epoch)
     }
 
     /// A pin, if it is open.

@@ -1,40 +1,73 @@
 //! Has the writes to an index wait for a moment, so that a live reindex can copy the last of them and take over.
+//! Before that, it slows them down if the reindex cannot keep up with them.
 //!
 //! Only the leader knows of a hold, and no answer depends on it: a [switch](crate::Switch) checks for itself that it has
 //! missed no write.
 
-use crate::{Catalog, Intent, JobEffect, Proposal};
+use crate::{Catalog, Intent, JobEffect, PROPOSAL_TTL, Proposal, ProposalId};
 use epochal_model::IndexId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MAX_HOLD: Duration = Duration::from_secs(2);
+/// A write may wait for two batches of its gateway, and must not time out.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A job asks again at each step.
+const DELAY_LASTS: Duration = Duration::from_secs(30);
 
-/// Until when each index is held.
 #[derive(Default)]
-pub(super) struct Holds(BTreeMap<IndexId, Duration>);
+pub(super) struct Holds {
+    /// Until when each index is held.
+    held: BTreeMap<IndexId, Duration>,
+    /// By how much each batch for an index is delayed, and until when.
+    slowed: BTreeMap<IndexId, (Duration, Duration)>,
+    waits: Waits,
+}
+
+/// Since when some proposals have been made to wait. They may be handed back and sent again meanwhile.
+#[derive(Default)]
+pub(super) struct Waits(BTreeMap<ProposalId, Duration>);
+
+impl Waits {
+    pub fn is_within(&mut self, longest: Duration, proposal: &Proposal, now: Duration) -> bool {
+        now < *self.0.entry(proposal.id).or_insert(now) + longest
+    }
+
+    pub fn forget_expired(&mut self, now: Duration) {
+        self.0.retain(|_, since| now < *since + PROPOSAL_TTL);
+    }
+}
 
 impl Holds {
     /// Takes note of the proposals of an epoch.
     pub fn observe(&mut self, proposals: &[Proposal], now: Duration) {
-        self.0.retain(|_, until| now < *until);
+        self.held.retain(|_, until| now < *until);
+        self.slowed.retain(|_, (delay, until)| now < *until && !delay.is_zero());
+        self.waits.forget_expired(now);
         for proposal in proposals {
-            if let Intent::KeepStep(step) = &proposal.intent
-                && let Some(JobEffect::HoldWrites(index, length)) = step.effect
-            {
-                self.0.insert(index, now + length.min(MAX_HOLD));
+            let Intent::KeepStep(step) = &proposal.intent else { continue };
+            match step.effect {
+                Some(JobEffect::HoldWrites(index, length)) => _ = self.held.insert(index, now + length.min(MAX_HOLD)),
+                Some(JobEffect::SlowWrites(index, delay)) => {
+                    self.slowed.insert(index, (delay.min(MAX_DELAY), now + DELAY_LASTS));
+                }
+                _ => {}
             }
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.held.is_empty()
     }
 
     /// After the switch a batch goes on at once, to be turned away and aimed again.
-    pub fn holds_back(&self, intent: &Intent, catalog: &Catalog, now: Duration) -> bool {
-        let Intent::Write(batch) = intent else { return false };
-        let is_held = |index| self.0.get(index).is_some_and(|&until| now < until);
-        batch.targets.iter().any(|target| is_held(&target.index) && catalog.holds(target))
+    pub fn holds_back(&mut self, proposal: &Proposal, catalog: &Catalog, now: Duration) -> bool {
+        let Intent::Write(batch) = &proposal.intent else { return false };
+        let mut waits = |index| {
+            let slowed = self.slowed.get(&index).filter(|_| catalog.mirrors().any(|(source, _)| source == index));
+            slowed.is_some_and(|&(delay, _)| self.waits.is_within(delay, proposal, now))
+                || self.held.get(&index).is_some_and(|&until| now < until)
+        };
+        batch.targets.iter().any(|target| waits(target.index) && catalog.holds(target))
     }
 }

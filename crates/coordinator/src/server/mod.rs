@@ -8,6 +8,7 @@
 
 mod backlog;
 mod burden;
+mod contests;
 mod destinations;
 mod failure_detector;
 mod haste;

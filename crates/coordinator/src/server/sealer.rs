@@ -2,6 +2,7 @@
 
 use super::backlog::{Backlog, allowance};
 use super::burden::Burden;
+use super::contests::Contests;
 use super::holds::Holds;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
@@ -45,6 +46,7 @@ pub(crate) struct Sealer {
     arrived: Notify,
     backlog: Mutex<Backlog>,
     precedence: Mutex<Precedence>,
+    contests: Mutex<Contests>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
@@ -68,6 +70,7 @@ impl Sealer {
             arrived: Default::default(),
             backlog: Default::default(),
             precedence: Default::default(),
+            contests: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
             is_hasty: Default::default(),
@@ -147,6 +150,7 @@ impl Sealer {
             let catalog = ledger.state.lock().catalog.clone();
             let (waiting, time_of_day) = {
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
+                self.contests.lock().forget_expired(now);
                 let mut tally = burden.next_epoch(&catalog, version, now);
                 let mut queue = self.queue.lock();
                 // No tick can join the queue from here on.
@@ -156,7 +160,8 @@ impl Sealer {
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)
                         && !must_give_way(it)
-                        && !holds.holds_back(&it.intent, &catalog, now)
+                        && !holds.holds_back(it, &catalog, now)
+                        && !self.contests.lock().holds_back(it, now)
                         && time_of_day.admits(&it.intent)
                         && tally.admits(&it.intent)
                 };
@@ -182,6 +187,7 @@ impl Sealer {
             load.observe(elapsed, &proposals);
             regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
+            let contestants = Vec::from_iter(proposals.iter().map(|it| self.contests.lock().observe(it, now)));
             self.backlog.lock().partitions = cluster_size.partitions;
             let heavy = self.backlog.lock().begin(&proposals);
             let transit = self.backlog.lock().transit_for_pause(*self.transit.lock(), now);
@@ -203,7 +209,7 @@ impl Sealer {
             let see_through = async move {
                 let committed = committed.await;
                 if let Ok(Applied::Verdicts(verdicts)) = &committed {
-                    sealer.note_verdicts(dependents, verdicts, &ledger);
+                    sealer.note_verdicts(dependents, contestants, verdicts, &ledger);
                 }
                 // The epoch may have made the switch that some writes wait for.
                 if is_holding {
@@ -233,11 +239,18 @@ impl Sealer {
         }
     }
 
-    fn note_verdicts(&self, dependents: Vec<Option<Dependent>>, verdicts: &[Verdict], ledger: &Ledger) {
+    fn note_verdicts(
+        &self,
+        dependents: Vec<Option<Dependent>>,
+        contestants: Vec<Option<u128>>,
+        verdicts: &[Verdict],
+        ledger: &Ledger,
+    ) {
         let (catalog, now) = (ledger.state.lock().catalog.clone(), self.host.now());
         let mut precedence = self.precedence.lock();
-        for (dependent, verdict) in dependents.into_iter().zip(verdicts) {
-            if dependent.is_some_and(|it| precedence.note(it, verdict, &catalog, now)) {
+        for ((dependent, contestant), verdict) in dependents.into_iter().zip(contestants).zip(verdicts) {
+            let has_had_its_turn = contestant.is_some_and(|it| self.contests.lock().note(it, verdict));
+            if dependent.is_some_and(|it| precedence.note(it, verdict, &catalog, now)) || has_had_its_turn {
                 self.arrived.notify_one();
             }
         }

@@ -2,59 +2,50 @@
 
 use super::{Draft, State};
 use crate::catalog::Limits;
-use crate::growth::{DocumentHash, Growth, Premise};
+use crate::growth::{Growth, Premise};
 use crate::proposal::{Intent, Outcome};
-use epochal_model::{ApiKey, Error, ErrorKind, IndexId};
-use serde::{Deserialize, Serialize};
+use epochal_model::{ApiKey, Error, ErrorKind};
 use std::sync::Arc;
 
-/// What a batch above the horizon may have changed.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(super) enum Footprint {
-    Documents(Vec<DocumentHash>),
-    AnyOf(Vec<IndexId>),
-}
-
 impl State {
-    /// Makes all of the changes, or none. Tells which. After none, the batch must be rehearsed again.
-    pub(super) fn grow(&mut self, growth: Growth, sender: Option<&ApiKey>, draft: &mut Draft) -> Result<bool, Error> {
+    /// Makes all of the changes and gives [`Outcome::Done`], or makes none and says why the batch is turned away.
+    pub(super) fn grow(
+        &mut self,
+        growth: Growth,
+        sender: Option<&ApiKey>,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
         let before = (self.catalog.clone(), draft.indexes.clone());
         let outcome = self.try_to_grow(growth, sender, draft);
-        if !matches!(outcome, Ok(true)) {
+        if !matches!(outcome, Ok(Outcome::Done)) {
             (self.catalog, draft.indexes) = before;
         }
         match outcome {
             // Another write has taken the field or the room. The next rehearsal finds out which documents that fails.
-            Err(Error { kind: ErrorKind::IllegalArgument | ErrorKind::Blocked, .. }) => Ok(false),
+            Err(Error { kind: ErrorKind::IllegalArgument | ErrorKind::Blocked, .. }) => Ok(Outcome::Outdated),
             outcome => outcome,
         }
     }
 
-    fn try_to_grow(&mut self, growth: Growth, sender: Option<&ApiKey>, draft: &mut Draft) -> Result<bool, Error> {
+    fn try_to_grow(&mut self, growth: Growth, sender: Option<&ApiKey>, draft: &mut Draft) -> Result<Outcome, Error> {
+        let old = self.catalog.clone();
         for (target, change) in growth.changes {
-            let old = self.catalog.clone();
-            let intent = Intent::Remap(target.clone(), change);
-            sender.map_or(Ok(()), |key| old.check_share(key, &intent))?;
-            if !matches!(self.carry_out(intent, Limits::Enforced, draft)?, Outcome::Done) {
-                return Ok(false);
-            }
-            let has_grown = !Arc::ptr_eq(&old, &self.catalog);
-            let is_overtaken = has_grown && growth.premise.as_ref().is_some_and(|it| !self.bears_out(it, target.index));
+            let intent = Intent::Remap(target.clone(), change.clone());
+            sender.map_or(Ok(()), |key| self.catalog.check_share(key, &intent))?;
+            self.check_bars(&intent, Limits::Enforced)?;
+            let is_done = matches!(self.remap(&target, change, Limits::Enforced, draft)?, Outcome::Done);
             // The epoch's earlier batches were aimed under the old rules, and would be applied under the new.
             let is_too_late = !self.catalog.holds(&target) && draft.indexes.contains_key(&target.index);
-            if is_overtaken || is_too_late {
-                return Ok(false);
+            if !is_done || is_too_late {
+                return Ok(Outcome::Outdated);
             }
         }
-        Ok(true)
+        let is_overtaken = !Arc::ptr_eq(&old, &self.catalog) && !self.bears_out(&growth.premise);
+        Ok(if is_overtaken { Outcome::Overtaken(growth.premise.epoch) } else { Outcome::Done })
     }
 
-    fn bears_out(&self, premise: &Premise, index: IndexId) -> bool {
+    fn bears_out(&self, premise: &Premise) -> bool {
         let mut later = self.footprints.0.iter().rev().take_while(|(epoch, _)| *epoch > premise.epoch);
-        (premise.epoch >= self.horizon || !premise.must_be_certain)
-            && !later.any(|(_, footprint)| match footprint {
-                Footprint::Documents(documents) => documents.iter().any(|it| premise.documents.contains(it)),
-                Footprint::AnyOf(indexes) => premise.must_be_certain && indexes.contains(&index),
-            })
+        premise.is_empty() || premise.epoch >= self.horizon && !later.any(|(_, it)| premise.is_upset_by(it))
     }
 }

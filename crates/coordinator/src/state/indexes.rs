@@ -61,11 +61,29 @@ impl State {
             former_rules,
             fills: Since::default(),
             other_rules: Since::default(),
+            remapped: Since::default(),
         });
         catalog.change_aliases(aliases, self.sealed, self.roster.cluster_version)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
         Ok(Outcome::Done)
+    }
+
+    /// Carries out a request to change mappings, and notes which of them it has changed.
+    pub(super) fn remap_on_request(
+        &mut self,
+        remap: impl FnOnce(&mut State) -> Result<Outcome, Error>,
+    ) -> Result<Outcome, Error> {
+        let before = Vec::from_iter(self.catalog.entries.iter().map(|entry| entry.index.clone()));
+        let outcome = remap(self);
+        for (place, old) in before.iter().enumerate() {
+            if self.roster.cluster_version >= ClusterVersion::V9
+                && !Arc::ptr_eq(old, &self.catalog.entries[place].index)
+            {
+                self.edit_catalog().entries[place].remapped = Since(self.sealed);
+            }
+        }
+        outcome
     }
 
     pub(super) fn remap(

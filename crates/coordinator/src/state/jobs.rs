@@ -124,7 +124,14 @@ impl State {
         if id.and_then(|id| self.jobs.0.running.get_mut(&id)).is_some_and(|job| !job.lease_to(run, now)) {
             return Ok(self.state_of_job(id, former, false));
         }
+        let is_lost =
+            |pin| !self.pin_deadlines.contains_key(&pin) && former.as_ref().and_then(|it| it.pin) != Some(pin);
+        let has_lost_its_pin = bookmark.pin.is_some_and(is_lost) && self.roster.cluster_version >= ClusterVersion::V9;
         let new = match new.filter(|_| id.is_none()) {
+            // It can still begin again, as long as no client has been told of it.
+            Some(NewJob { must_be_recorded: true, .. }) if has_lost_its_pin => {
+                return Err(ErrorKind::PinMissing.because("the request's point in time has expired"));
+            }
             Some(new) if self.jobs.0.has_room_for(&new, key) => Some(new),
             Some(NewJob { must_be_recorded: true, .. }) => {
                 if let Some(JobEffect::CopyToNew(_, destination)) = effect {
@@ -253,7 +260,7 @@ impl State {
             JobEffect::CopyToNew(source, destination) => self
                 .take_effect(id, JobEffect::Follow(Followed::Copied(source, destination)), draft)
                 .inspect_err(|_| self.discard_if_unused(destination, draft)),
-            JobEffect::HoldWrites(..) => Ok(()),
+            JobEffect::HoldWrites(..) | JobEffect::SlowWrites(..) => Ok(()),
             JobEffect::Switch(switch) => {
                 self.check_writers(switch.source)?;
                 self.switch(switch, draft)?;

@@ -111,8 +111,8 @@ pub(crate) struct State {
     /// For the pins that do not keep every deleted index of their epoch, those that they do.
     kept_by_pins: Since<9, BTreeMap<Pin, Vec<IndexId>>>,
     revisions: Since<9, Option<revisions::Revisions>>,
-    /// In the order of their epochs.
-    footprints: Since<9, VecDeque<(Epoch, growth::Footprint)>>,
+    /// Of the batches above the horizon, in the order of their epochs.
+    footprints: Since<9, VecDeque<(Epoch, crate::Footprint)>>,
 }
 
 /// The epoch being sealed.
@@ -353,7 +353,8 @@ impl State {
             return Verdict::Expired;
         }
         // A gateway that heard nothing asks again, perhaps of another leader.
-        if let Some(decision) = self.decisions.get(&(deadline, id)) {
+        let stands = |decision: &&Decision| !decision.outcome.as_ref().is_ok_and(|earlier| intent.supersedes(earlier));
+        if let Some(decision) = self.decisions.get(&(deadline, id)).filter(stands) {
             tracing::debug!(?id, "a proposal was decided before");
             emit(Event::Resubmitted);
             return Verdict::Decided(decision.clone());
@@ -405,8 +406,8 @@ impl State {
             Intent::ChangeKey(name, key) => self.change_key(name, key),
             Intent::ChangeFills(change) => self.change_fills(change),
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
-            Intent::Remap(target, change) => self.remap(&target, change, limits, draft),
-            Intent::RemapAll(changes) => self.remap_all(changes, limits, draft),
+            Intent::Remap(target, change) => self.remap_on_request(|it| it.remap(&target, change, limits, draft)),
+            Intent::RemapAll(changes) => self.remap_on_request(|it| it.remap_all(changes, limits, draft)),
             Intent::ChangeAliases(changes) => self.change_aliases_beside_mirrors(changes),
             Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new, limits),
             Intent::StoreScript(id, source, must_be_new) => self.store_script(id, source, must_be_new.0),

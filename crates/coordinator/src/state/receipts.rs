@@ -8,7 +8,7 @@ use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
 use crate::catalog::{Limits, Pin};
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -210,7 +210,16 @@ impl State {
         }
         match self.receipt_of(key) {
             Some(receipt) if receipt.is_overtaken_by(&intent) => {}
-            Some(receipt) => return receipt.outcome.clone().map(|it| it.map_or(Outcome::Done, Outcome::Bookmarked)),
+            Some(receipt) => {
+                let outcome = receipt.outcome.clone();
+                // This copy may be the first to act on what an earlier one has chosen.
+                if receipt.bookmark().is_some_and(|it| it.step == 0)
+                    && self.roster.cluster_version >= ClusterVersion::V9
+                {
+                    self.prolong_receipt(key);
+                }
+                return outcome.map(|it| it.map_or(Outcome::Done, Outcome::Bookmarked));
+            }
             None => {
                 self.check_room_for_receipt(owner, place.application)?;
                 // Writes of documents draw on the same keys.

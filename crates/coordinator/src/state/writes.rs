@@ -1,6 +1,5 @@
 //! Admits batches of writes to the epoch being sealed, claims their idempotency keys, and numbers their versions.
 
-use super::growth::Footprint;
 use super::{Draft, State};
 use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
 use epochal_compat::ClusterVersion;
@@ -20,11 +19,12 @@ impl State {
         if !self.is_up_to_date(id, &batch)? {
             return Ok(Ok(Outcome::Outdated));
         }
+        let footprint = (self.roster.cluster_version >= ClusterVersion::V9).then(|| batch.footprint().into_owned());
         let is_applied = || batch.withdrawn.is_empty() && batch.keys.iter().all(|&(_, key)| self.may_claim_key(key));
         if let Some(growth) = batch.growth.0.filter(|_| is_applied()) {
             match self.grow(*growth, sender, draft) {
-                Ok(true) => {}
-                outcome => return Ok(outcome.map(|_| Outcome::Outdated)),
+                Ok(Outcome::Done) => {}
+                outcome => return Ok(outcome),
             }
         }
         self.renew_copies(&batch.targets);
@@ -39,10 +39,7 @@ impl State {
         let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);
-        if self.roster.cluster_version >= ClusterVersion::V9 {
-            let any = || Footprint::AnyOf(batch.targets.iter().map(|target| target.index).collect());
-            self.footprints.0.push_back((self.sealed, batch.documents.0.map_or_else(any, Footprint::Documents)));
-        }
+        self.footprints.0.extend(footprint.map(|footprint| (self.sealed, footprint)));
         Ok(Ok(Outcome::Written(repeats)))
     }
 

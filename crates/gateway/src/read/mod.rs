@@ -529,6 +529,11 @@ impl Reader {
         self.catalog.is_newer(id, epoch)
     }
 
+    /// Whether a request has changed an index's mapping after an epoch of cluster version 9.
+    pub fn was_remapped_after(&self, id: IndexId, epoch: Epoch) -> bool {
+        self.catalog.was_remapped_after(id, epoch)
+    }
+
     /// Whether a pin is that of a scroll which goes on whatever becomes of its indexes.
     pub fn is_pin_of_scroll(&self, pin: Pin) -> bool {
         self.catalog.pin(pin).is_some_and(|info| info.is_of_scroll.0)

@@ -19,13 +19,14 @@ use epochal_model::{
 };
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use room::{obstacle_to_converting, obstacle_to_reissuing};
 use serde::{Deserialize, Serialize};
 use shards::Indexes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 const PATIENCE: Duration = Duration::from_millis(300);
 /// A write that has waited this long for the watermark has failed, unless it was given more time.
@@ -78,6 +79,23 @@ impl Gateway {
     /// See [`Gateway::keep_status`].
     pub fn kept_status(&self) -> Arc<Status> {
         self.0.kept_status.lock().clone()
+    }
+
+    /// Whether a majority of every replica set answers this gateway in time.
+    pub async fn reaches_replicas(&self, patience: Duration) -> bool {
+        let roster = &self.0.coordinator.roster();
+        let sets = Vec::from_iter(roster.layout.iter().flat_map(Layout::sets).map(|set| roster.replicas(set)));
+        let ask =
+            |&node: &NodeId| async move { self.0.rpc.call(roster.peer(node), &ReadHealth).await.ok().map(|_| node) };
+        let mut answers = FuturesUnordered::from_iter(BTreeSet::from_iter(sets.concat()).iter().map(ask));
+        let (mut heard, end) = (BTreeSet::new(), Instant::now() + patience);
+        while let Ok(Some(answer)) = timeout_at(end, answers.next()).await {
+            heard.extend(answer);
+            if sets.iter().all(|set| set.iter().filter(|node| heard.contains(*node)).count() >= majority(set.len())) {
+                return true;
+            }
+        }
+        false
     }
 
     /// The cluster, as far as it answers.

@@ -3,8 +3,10 @@
 use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
-use crate::write::growth::documents_of;
+use crate::write::grants::{Load, rest_of};
+use crate::write::growth::footprint_of;
 use crate::write::no_room::Try;
+use crate::write::rehearsal::Terms;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::{Shared, no_majority, proposal_deadline};
@@ -14,12 +16,11 @@ use epochal_coordinator::{
     Decision, Grounds, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Sender, Share,
     Target, Unanswered, Verdict,
 };
-use epochal_model::cost::{self, Grant, Portion};
+use epochal_model::cost::Grant;
 use epochal_model::{
     Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, Provenance,
     ReplicaSet, Slot, Write,
 };
-use epochal_platform::Host;
 use epochal_replica::messages::{
     Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadResults, Slice, SliceRequest, Stage, Unstage,
 };
@@ -177,19 +178,13 @@ impl BatchTask {
             if let Some(departed) = departed.take().filter(|_| turn.is_some()) {
                 self.gateway.queue.timing.observe(departed.elapsed());
             }
-            let proposal = self.proposal(&sliced, roster, stagers);
-            let is_reissue = |request: &Request| request.writes.first().is_some_and(|it| it.action == Action::Reissue);
-            let verdict = match self.requests.iter().all(is_reissue) {
-                true => self.gateway.coordinator.propose_reissues(proposal, self.deadline).await,
-                false => self.gateway.coordinator.propose(proposal, self.deadline).await,
-            };
-            match verdict {
-                Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
+            match self.propose(&sliced, roster, stagers).await {
+                Ok(
+                    Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated | Outcome::Overtaken(_)), .. })
+                    | Verdict::Expired,
+                ) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
-                    if let (Ok(Verdict::Decided(decision)), [request]) = (&verdict, &mut self.requests[..]) {
-                        request.await_rivals(&self.gateway, decision.epoch).await;
-                    }
                     self.aim_again().await;
                     if self.requests.is_empty() {
                         return Err(not_sealed().into());
@@ -228,6 +223,28 @@ impl BatchTask {
                     self.call_off(&sliced);
                     return Err(outcome_unknown().into());
                 }
+            }
+        }
+    }
+
+    /// One that is overtaken is proposed again for as long as its premise can be renewed.
+    async fn propose(
+        &mut self,
+        sliced: &Sliced,
+        roster: u64,
+        stagers: Vec<Incarnation>,
+    ) -> Result<Verdict, Unanswered> {
+        loop {
+            let proposal = self.proposal(sliced, roster, stagers.clone());
+            let is_reissue = |request: &Request| request.writes.first().is_some_and(|it| it.action == Action::Reissue);
+            let verdict = match self.requests.iter().all(is_reissue) {
+                true => self.gateway.coordinator.propose_reissues(proposal, self.deadline).await?,
+                false => self.gateway.coordinator.propose(proposal, self.deadline).await?,
+            };
+            match verdict {
+                Verdict::Decided(Decision { epoch, outcome: Ok(Outcome::Overtaken(_)) })
+                    if Box::pin(self.requests[0].renew_premise(&self.gateway, epoch)).await => {}
+                _ => return Ok(verdict),
             }
         }
     }
@@ -290,7 +307,9 @@ impl BatchTask {
         let gateway = &self.gateway;
         let aims = awaited.map(|request| async move {
             let Request { writes, keyed, limits, account, deadline, .. } = &request;
-            match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, true, *deadline).await {
+            let Request { which_try, id_seed, .. } = request;
+            let terms = Terms { is_fresh: true, which_try, id_seed, has_conceded: request.has_conceded() };
+            match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
                     let shared = gateway.clone();
@@ -332,8 +351,12 @@ impl BatchTask {
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
-            let grants = request.grants(&items, partitions, version, &self.gateway.host);
+            let grants = request.grants(&items, partitions, version, &self.gateway);
             for ((partition, items), grant) in items.into_iter().zip(grants) {
+                let prepaid =
+                    items.iter().filter_map(|item| Some(item.extras.as_ref()?.prepaid.0.as_ref()?.cost)).sum();
+                let grant = rest_of(grant, prepaid);
+                allowance += prepaid;
                 allowance += grant.allowance + if request.targets.estimate.is_amplified() { grant.max_draw } else { 0 };
                 // By this the leader knows a last try.
                 allowance += grant.outgrown.0.filter(|_| request.which_try == Try::Last).unwrap_or(0);
@@ -451,7 +474,7 @@ impl BatchTask {
         let requests = self.requests.len() as u32;
         let shares = sliced.shares.clone();
         let grounds = self.requests.iter().filter_map(|request| request.targets.grounds.clone()).reduce(Grounds::and);
-        let growth = self.requests[0].growth(&self.gateway);
+        let growth = self.requests[0].targets.growth.clone();
         let needed_by = Since(self.requests[0].limits.clone().filter(|_| growth.is_some()));
         let batch = epochal_coordinator::Batch {
             requests,
@@ -464,7 +487,8 @@ impl BatchTask {
             withdrawn,
             second_try: Since(self.requests[0].second_try()),
             grounds: Since(grounds),
-            documents: Since(if sliced.version >= ClusterVersion::V9 { documents_of(&self.requests) } else { None }),
+            footprint: Since((sliced.version >= ClusterVersion::V9).then(|| footprint_of(&self.requests))),
+            contestant: Since(self.requests[0].contestant()),
             growth: Since(growth),
         };
         Proposal { needed_by, ..Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch)) }
@@ -548,23 +572,13 @@ impl Request {
         items: &BTreeMap<PartitionId, Vec<Item>>,
         partitions: Partitioning,
         version: ClusterVersion,
-        host: &Host,
+        gateway: &Shared,
     ) -> Vec<Grant> {
-        if let Some(grant) = self.which_try.grant(host.memory()) {
+        if let Some(grant) = self.which_try.grant(gateway.host.memory()) {
             return items.values().map(|items| if items[0].position == 0 { grant } else { Grant::default() }).collect();
         }
-        let bytes = |item: &Item| item.action.bytes();
-        let portion = |items: &Vec<Item>| Portion { items: items.len(), bytes: items.iter().map(bytes).sum() };
-        let portions = Vec::from_iter(items.values().map(portion));
-        let (estimate, partitions) = (self.targets.estimate, partitions.count.into());
-        let mut grants =
-            Vec::from_iter(cost::grants_by(estimate, &portions, partitions, host.memory(), host.parallelism()));
-        let largest = items.values().map(|items| items.iter().map(bytes).max().unwrap_or(0));
-        let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
-        if let Some((_, place)) = outliers.max().filter(|_| version >= ClusterVersion::V8) {
-            grants[place] = grants[place].for_outlier();
-        }
-        grants
+        let load = |items: &Vec<Item>| items.iter().map(|item| item.action.bytes()).fold(Load::default(), Load::and);
+        gateway.grants(&Vec::from_iter(items.values().map(load)), self.targets.estimate, partitions, version)
     }
 
     fn key(&self) -> Option<IdempotencyKey> {
@@ -593,6 +607,9 @@ impl Request {
         }
         if self.targets.guarded.contains(&position) {
             extras.get_or_insert_default().is_guarded = Since(true);
+        }
+        if let Some(prepaid) = self.targets.prepaid.get(&position) {
+            extras.get_or_insert_default().prepaid = Since(Some(prepaid.clone().into()));
         }
         Item { position, index, id, action, if_seq: write.if_seq, extras, aliased }
     }

@@ -1,66 +1,83 @@
 //! Has new fields mapped only together with the writes that store them, from cluster version 9.
 //!
 //! The request goes alone, and its proposal has the fields that its [rehearsal](super::rehearsal) has found. The coordinator
-//! turns it away if anybody has written since to a document that brings one, and it is then rehearsed again.
+//! turns it away unless it is sure that no write has upset a document that brings one, and has such writes wait. If the documents
+//! turn out to be as they were, the same batch is proposed again. Otherwise the request is rehearsed again.
 
 use crate::Shared;
 use crate::write::Request;
-use epochal_coordinator::{DocumentHash, Growth, MAX_LISTED_DOCUMENTS, Premise};
-use epochal_model::{Action, Epoch};
-use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use crate::write::present::Present;
+use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
+use epochal_model::{Action, Epoch, Write};
+use std::collections::BTreeSet;
+use tokio::time::timeout_at;
 
-/// A document that others never leave alone must still take a new field. So after this, the last rehearsal is trusted.
-const LONGEST_CONTEST: Duration = Duration::from_secs(1);
-/// Or after it has been turned away so often. Each try is staged anew, and counts against the partitions' throttles, so only
-/// a request that comes to no more than `BYTES_TO_RESTAGE` has more than the fewest.
-const FEWEST_DEFEATS: usize = 2;
-const MOST_DEFEATS: usize = 8;
-const BYTES_TO_RESTAGE: usize = 16 << 10;
-
-/// How a request with new fields has fared since it was first turned away.
-pub(super) struct Contest {
-    ends: Instant,
-    defeats_left: usize,
-}
+/// After so many defeats a request brings no field by a document that has an id, and those of its writes that need one fail for
+/// now. Each try is staged anew, and counts against the partitions' throttles, so only a request that comes to no more than
+/// `BYTES_TO_RESTAGE` has more than the fewest.
+const FEWEST_DEFEATS: usize = 3;
+const MOST_DEFEATS: usize = 16;
+const BYTES_TO_RESTAGE: usize = 64 << 10;
+/// A larger write may leave no room in its document for another.
+const MAX_SMALL_EDIT: usize = 16 << 10;
 
 impl Request {
-    /// For its proposal.
-    pub(super) fn growth(&self, gateway: &Shared) -> Option<Box<Growth>> {
-        let mut growth = self.targets.growth.clone()?;
-        // Large bulks that are sent side by side would keep turning each other away.
-        let must_be_certain = !gateway.goes_alone(self.writes.len(), self.size.bytes);
-        let premise = growth
-            .premise
-            .filter(|_| self.contest.as_ref().is_none_or(|it| it.defeats_left > 0 && Instant::now() < it.ends));
-        growth.premise = premise.map(|premise| Premise { must_be_certain, ..premise });
-        Some(growth)
+    pub(super) fn has_conceded(&self) -> bool {
+        self.defeats >= (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS)
     }
 
-    /// If it brings fields and was turned away in an epoch, waits until a rehearsal can see what has overtaken it.
-    pub(super) async fn await_rivals(&mut self, gateway: &Shared, epoch: Epoch) {
-        if self.targets.growth.is_some() {
-            let patience = LONGEST_CONTEST.min(self.deadline.saturating_duration_since(Instant::now()) / 4);
-            let defeats_left = (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS);
-            let contest = self.contest.get_or_insert(Contest { ends: Instant::now() + patience, defeats_left });
-            contest.defeats_left = contest.defeats_left.saturating_sub(1);
-            let _ = timeout_at(contest.ends, gateway.watermarks.confirm(epoch)).await;
-        }
+    /// See [`Batch::contestant`](epochal_coordinator::Batch::contestant).
+    pub(super) fn contestant(&self) -> Option<u128> {
+        (self.targets.growth.is_some() || self.defeats > 0).then_some(self.id_seed)
+    }
+
+    /// For one that was overtaken in an epoch. Tells whether it now has a later premise, since its documents have not changed.
+    pub(super) async fn renew_premise(&mut self, gateway: &Shared, overtaken: Epoch) -> bool {
+        let read_again = async {
+            self.claim.reopen().then_some(())?;
+            gateway.watermarks.confirm(overtaken).await;
+            let view = gateway.watermarks.fresh().await.ok()?;
+            let keys = self.targets.met.iter().map(|(index, id, _)| (*index, id.as_str())).collect();
+            let mut present = Present::new(gateway, &view, keys, BTreeSet::new(), self.account.part()).await;
+            let epoch = present.epoch();
+            for (index, id, seq) in &self.targets.met {
+                (present.get((*index, id)).await.ok()?.map(|document| document.seq) == *seq).then_some(())?;
+            }
+            Some(epoch)
+        };
+        let unchanged_at = timeout_at(self.deadline, read_again).await.ok().flatten();
+        self.defeats += usize::from(unchanged_at.is_none());
+        unchanged_at.zip(self.targets.growth.as_mut()).map(|(epoch, growth)| growth.premise.epoch = epoch).is_some()
     }
 }
 
-/// The documents that some requests may change, unless they are too many to list. Nobody else knows an id that is made up.
-pub(super) fn documents_of(requests: &[Request]) -> Option<Vec<DocumentHash>> {
+/// Nobody else knows an id that is made up.
+pub(super) fn footprint_of(requests: &[Request]) -> Footprint {
     let writes: usize = requests.iter().map(|request| request.writes.len()).sum();
-    let mut documents = Vec::with_capacity(writes.min(MAX_LISTED_DOCUMENTS));
+    let (mut documents, mut impact) = (Vec::with_capacity(writes.min(MAX_LISTED_DOCUMENTS + 1)), Impact::Edit);
     for Request { writes, targets, .. } in requests {
         for write in writes.iter().filter(|write| write.action != Action::Reissue) {
             let Some((id, (target, _))) = write.id.as_ref().zip(targets.by_name.get(&write.index)) else { continue };
-            if documents.len() == MAX_LISTED_DOCUMENTS {
-                return None;
+            impact = impact.max(impact_of(write, target));
+            if documents.len() <= MAX_LISTED_DOCUMENTS {
+                documents.push(DocumentHash::of(target.index, id));
             }
-            documents.push(DocumentHash::of(target.index, id));
         }
     }
-    Some(documents)
+    if documents.len() <= MAX_LISTED_DOCUMENTS {
+        return Footprint { documents, indexes: Vec::new(), impact };
+    }
+    let targets = requests.iter().flat_map(|request| request.targets.by_name.values());
+    let indexes = BTreeSet::from_iter(targets.map(|(target, _)| target.index));
+    Footprint { documents: Vec::new(), indexes: indexes.into_iter().collect(), impact }
+}
+
+fn impact_of(write: &Write, target: &Target) -> Impact {
+    let has_routing = target.routing.0.is_some() || write.extras.as_ref().is_some_and(|it| it.routing.is_some());
+    match write.action {
+        Action::Delete => Impact::Removal,
+        _ if has_routing || write.action.bytes() > MAX_SMALL_EDIT => Impact::Any,
+        Action::Script(_) => Impact::Removal,
+        _ => Impact::Edit,
+    }
 }

@@ -8,6 +8,7 @@ mod batch;
 mod by_name;
 mod claim;
 mod dry_run;
+mod grants;
 mod growth;
 mod line;
 mod no_room;
@@ -19,6 +20,7 @@ mod space;
 pub mod staging;
 mod targets;
 mod timing;
+mod turn;
 
 use crate::admin::outcome_unknown;
 use crate::admission::{Ticket, Work};
@@ -28,6 +30,7 @@ use crate::write::claim::Claim;
 use crate::write::line::{Line, Lines};
 use crate::write::no_room::Try;
 use crate::write::patience::Keyed;
+use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
@@ -81,8 +84,8 @@ pub(crate) struct Request {
     pub limits: Option<Arc<ApiKey>>,
     pub which_try: Try,
     pub deadline: Instant,
-    /// Set once it has been turned away with [new fields](growth).
-    contest: Option<growth::Contest>,
+    /// How often another write has changed a document by which it [brings a field](growth).
+    defeats: usize,
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
@@ -124,8 +127,9 @@ impl Gateway {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, has_conceded: false };
         let mut targets =
-            match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), true, deadline).await {
+            match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), terms, deadline).await {
                 Ok(targets) => targets,
                 Err(Stop::Refused(error)) => return Err(error),
                 Err(Stop::Applied(_)) => return Err(outcome_unknown()),
@@ -171,6 +175,12 @@ impl Gateway {
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
             outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::First, left)).await?;
+        }
+        // The key keeps this result, so it must not be one that asks for a retry with the same key.
+        if let ([WriteOutcome { result: Err(error), .. }], Some(_)) = (&mut outcomes[..], key)
+            && error.kind == ErrorKind::Overtaken
+        {
+            error.kind = ErrorKind::Unforeseen;
         }
         no_room::withdraw_later_refusals(&names, &mut outcomes);
         let Some(first) = first else { return Ok(outcomes) };
@@ -255,7 +265,8 @@ impl Gateway {
         account.charge(memory)?;
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, false, deadline).await {
+        let terms = Terms { is_fresh: false, which_try, id_seed, has_conceded: false };
+        let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, terms, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
@@ -281,7 +292,7 @@ impl Gateway {
             limits: self.limits().cloned(),
             which_try,
             deadline,
-            contest: None,
+            defeats: 0,
             claim: claim.clone(),
             reply,
             size,

@@ -7,15 +7,15 @@
 
 use crate::write::dry_run::{estimate, may_amplify};
 use crate::write::patience::Keyed;
-use crate::write::rehearsal;
+use crate::write::rehearsal::{self, Terms};
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
-    Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Schema, Sharding,
-    Unmappable, Write, check_index_name,
+    Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Prepaid, Schema, Seq,
+    Sharding, Unmappable, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -64,6 +64,10 @@ pub(crate) struct Targets {
     pub(super) may_grow: BTreeSet<IndexId>,
     /// The fields that are to be mapped as the writes are sealed.
     pub(super) growth: Option<Box<Growth>>,
+    /// The documents that bring them, each with the seq of the version that was read.
+    pub(super) met: Vec<(IndexId, String, Option<Seq>)>,
+    /// The writes that they depend on, by position.
+    pub(super) prepaid: BTreeMap<u32, Prepaid>,
     /// The positions of the writes that are [guarded](rehearsal).
     pub guarded: BTreeSet<u32>,
 }
@@ -79,13 +83,8 @@ impl Targets {
 
     /// The proposals for its new fields, unless those can travel with the writes.
     fn take_fields_to_send_ahead(&mut self, version: ClusterVersion) -> Vec<Intent> {
-        let changes = self.growth.iter().flat_map(|growth| growth.changes.clone());
-        let proposals = Vec::from_iter(changes.map(|(target, change)| Intent::Remap(target, change)));
-        if version >= ClusterVersion::V9 && proposals.iter().all(until_full(MAX_BYTES_IN_A_WAVE)) {
-            return Vec::new();
-        }
-        self.growth = None;
-        proposals
+        let changes = self.growth.take_if(|_| version < ClusterVersion::V9).into_iter().flat_map(|it| it.changes);
+        changes.map(|(target, change)| Intent::Remap(target, change)).collect()
     }
 
     /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
@@ -121,18 +120,17 @@ pub(super) fn is_for_a_limit(error: &Error) -> bool {
 }
 
 impl Shared {
-    /// Finds the targets of some writes, having created the indexes and fields that they need. Unless `fresh` is set, it
-    /// first tries the catalog that it already has.
+    /// Finds the targets of some writes, having created the indexes and fields that they need.
     pub(crate) async fn aim(
         &self,
         writes: &[Write],
         keyed: Option<&Keyed>,
         limits: Option<&Arc<ApiKey>>,
         account: &Account,
-        mut fresh: bool,
+        terms: Terms,
         deadline: Instant,
     ) -> Result<Targets, Stop> {
-        let mut uncreatable = BTreeMap::new();
+        let (mut uncreatable, mut fresh) = (BTreeMap::new(), terms.is_fresh);
         loop {
             let view =
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
@@ -155,7 +153,8 @@ impl Shared {
                 survey(&view.catalog, version, writes, &uncreatable, &account.part(), by).await?;
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
-                let rehearsed = self.rehearse(writes, &view, &mut targets, limits.map(Arc::as_ref), account, by);
+                let rehearsed =
+                    self.rehearse((writes, terms), &view, &mut targets, limits.map(Arc::as_ref), account, by);
                 timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
                 needs = targets.take_fields_to_send_ahead(version);
             }

@@ -156,6 +156,9 @@ impl Plan {
         params.ignore(&["refresh", "request_cache", "scroll", "slices"]);
         params.finish()?;
 
+        if batch == Some(0) {
+            return Err(Failure::invalid("[size] cannot be [0] in a scroll context"));
+        }
         let mut search = Object::new("search", search)?;
         search.set("sort", "_doc".into());
         search.set("size", batch.unwrap_or(DEFAULT_BATCH).min(max_docs).clamp(1, MAX_BATCH).into());

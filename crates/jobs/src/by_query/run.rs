@@ -16,7 +16,8 @@ use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_gateway::{Gateway, JobEffect, Pin};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
-    Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Quota, Write, WriteOutcome, Written,
+    Account, Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Quota, Write, WriteOutcome,
+    Written,
 };
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ use std::time::Duration;
 const KEEP_ALIVE: Duration = Duration::from_secs(60);
 /// An answer that is kept in the coordinator's memory lists no more than these.
 const MAX_KEPT_FAILURES: usize = 10;
+/// Stands for a destination that is missing. No index has this number.
+const NOT_MADE: IndexId = IndexId(0);
 
 /// It fixes all that a step depends on: the scroll has the epoch, and so the mappings, and the time.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +45,8 @@ pub struct Progress {
     stored_script: Option<String>,
     #[serde(default)]
     made_at_ms: u64,
-    /// Of a copy. It stays the same, whatever its name comes to mean.
+    /// Of a copy. It stays the same, whatever its name comes to mean. From cluster version 9, a copy with a script
+    /// makes a missing one only once it has something to write there.
     destination: Option<(String, IndexId)>,
     /// It falls below what was asked for while the documents are too large for that.
     page_size: usize,
@@ -105,7 +109,7 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
         // A gateway of the last release has a task start over once its pin has ended.
-        if step.is_on_record() {
+        if step.has_run_as_a_task() {
             return Err(indexes_changed());
         }
         Run { job: &self.0, step }.begin().await
@@ -147,6 +151,19 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
     }
 }
 
+/// What some matches come to.
+struct Page {
+    /// The scroll behind them.
+    advanced: Scroll,
+    /// Of the whole request.
+    total: u64,
+    /// Their index, unless there are none.
+    source: Option<Arc<Index>>,
+    matches: usize,
+    /// Each with the epoch of its match.
+    writes: VecDeque<(Write, Epoch)>,
+}
+
 struct Run<'a> {
     job: &'a Plan,
     step: &'a mut Step,
@@ -186,15 +203,14 @@ impl Run<'_> {
             }
         };
         let sources = Vec::from_iter(indexes.iter().map(|index| index.id));
+        let may_wait = self.job.script.is_some()
+            && self.step.gateway().is_at(ClusterVersion::V9, self.step.time_left()).await == Ok(true);
         let destination = match (&self.job.task, &self.job.lost) {
             (_, Some(lost)) if lost.sources != sources => return Err(indexes_changed()),
             (_, Some(lost)) => lost.destination.clone(),
             (Task::Copy(destination), None) => {
-                let found = self.find(destination, &sources, has_work);
-                match holding(self.step.gateway(), scroll.pin(), found).await? {
-                    None => return Ok(self.end(Counts::default())),
-                    found => found,
-                }
+                let found = self.find(destination, &sources, has_work && !may_wait);
+                holding(self.step.gateway(), scroll.pin(), found).await?
             }
             (Task::Delete | Task::Update, None) => None,
         };
@@ -205,7 +221,7 @@ impl Run<'_> {
         let counts = Counts { total: scroll.total().min(self.job.max_docs), ..Counts::default() };
         let (stored_script, page_size, made_at_ms) = (self.stored_script().await?, search.size(), 0);
         let (look_ahead, fractions) = Default::default();
-        let progress = Progress {
+        let mut progress = Progress {
             scroll,
             sources,
             stored_script,
@@ -216,6 +232,15 @@ impl Run<'_> {
             look_ahead,
             fractions,
         };
+        if self.job.missing_destination(&progress).is_some() {
+            let (account, pin) = (self.step.request().account.part(), progress.scroll.pin());
+            // The first step meets any failure again.
+            let try_out = async {
+                let Ok(page) = self.read_page(&progress, &account).await else { return Ok(false) };
+                self.make_destination_for(&page, &mut progress).await
+            };
+            holding(self.step.gateway(), pin, try_out).await?;
+        }
         self.announce(&progress).await;
         Ok(Stage::Running(progress))
     }
@@ -223,7 +248,10 @@ impl Run<'_> {
     /// Has a switch of the indexes that it writes to wait, from the bookmark on that puts it on record.
     async fn announce(&mut self, progress: &Progress) {
         if self.step.gateway().is_at(ClusterVersion::V9, self.step.time_left()).await == Ok(true) {
-            let written = progress.destination.as_ref().map_or_else(|| progress.sources.clone(), |&(_, id)| vec![id]);
+            let written = match self.job.task {
+                Task::Copy(_) => progress.destination.iter().map(|&(_, id)| id).collect(),
+                Task::Delete | Task::Update => progress.sources.clone(),
+            };
             self.step.ask_for(JobEffect::WriteTo(written));
         }
     }
@@ -233,19 +261,27 @@ impl Run<'_> {
         script.look_up(request.gateway, request.meter().on(&request.account.part()), self.step.time_left()).await
     }
 
-    /// A destination that is missing is created, unless there is nothing to copy.
+    /// Tells whether the page is the first that needs it.
+    async fn make_destination_for(&self, page: &Page, progress: &mut Progress) -> Result<bool> {
+        let is_needed = page.writes.iter().any(|(write, _)| write.expect == Expect::Same(NOT_MADE));
+        let Some(destination) = self.job.missing_destination(progress).filter(|_| is_needed) else { return Ok(false) };
+        progress.destination = self.find(destination, &progress.sources, true).await?;
+        Ok(true)
+    }
+
+    /// A destination that is missing is created if it `is_needed`.
     async fn find(
         &self,
         destination: &Destination,
         sources: &[IndexId],
-        has_work: bool,
+        is_needed: bool,
     ) -> Result<Option<(String, IndexId)>> {
         let request = &self.step.request();
         let key = self.step.key.map(|key| self.step.bookmark.bind(key, key));
         let look_up = |expect| request.gateway.destination(&destination.index, expect, key, request.deadline.left());
         let found = match look_up(if destination.needs_alias { Expect::Alias } else { Expect::Index }).await {
             Err(error) if error.kind == ErrorKind::IndexNotFound && !destination.needs_alias => {
-                if !has_work {
+                if !is_needed {
                     return Ok(None);
                 }
                 look_up(Expect::Nothing).await
@@ -298,22 +334,21 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Tells whether there may be another. If it fails, the scroll stays where it was.
-    async fn write_page(&mut self, progress: &mut Progress) -> Result<bool> {
+    async fn read_page(&self, progress: &Progress, account: &Account) -> Result<Page> {
         let (job, request) = (self.job, &self.step.request());
-        let account = request.account.part();
         let search = job.search.with_size(progress.page_size);
         let is_ahead = matches!(progress.look_ahead, LookAhead::At(..));
         let mut advanced =
             if let LookAhead::At(ahead, _) = &progress.look_ahead { ahead } else { &progress.scroll }.clone();
-        let page = advanced.next(request, &account, &search, None).await?.value;
-        progress.counts.total = page.total().0.min(job.max_docs);
+        let page = advanced.next(request, account, &search, None).await?.value;
+        let total = page.total().0.min(job.max_docs);
         if page.documents.is_empty() {
-            progress.look_ahead = LookAhead::Done;
-            return Ok(is_ahead);
+            return Ok(Page { advanced, total, source: None, matches: 0, writes: VecDeque::new() });
         }
-        let index = progress.destination.clone().unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
-        let mut meter = request.meter().on(&account);
+        let unmade = job.missing_destination(progress).map(|destination| (destination.index.clone(), NOT_MADE));
+        let index = progress.destination.clone().or(unmade);
+        let index = index.unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
+        let mut meter = request.meter().on(account);
         if job.script.is_some() {
             // A request keeps the rules that it began with, though an upgrade is finished meanwhile.
             meter.cluster_version = advanced.cluster_version(request).await?;
@@ -336,8 +371,25 @@ impl Run<'_> {
             };
             Ok(write.map(|write| (write, written)))
         });
-        let mut left =
-            in_proportion_to(bytes, || writes.filter_map(Result::transpose).collect::<Result<VecDeque<_>>>())?;
+        let writes = in_proportion_to(bytes, || writes.filter_map(Result::transpose).collect::<Result<_>>())?;
+        Ok(Page { advanced, total, source: Some(page.indexes[0].clone()), matches, writes })
+    }
+
+    /// Tells whether there may be another. If it fails, the scroll stays where it was.
+    async fn write_page(&mut self, progress: &mut Progress) -> Result<bool> {
+        let (job, request) = (self.job, &self.step.request());
+        let account = request.account.part();
+        let page = self.read_page(progress, &account).await?;
+        // A cursor must name the destination before anything is written to it.
+        if self.make_destination_for(&page, progress).await? {
+            return Ok(true);
+        }
+        let Page { advanced, total, source, matches, writes: mut left } = page;
+        progress.counts.total = total;
+        let Some(source) = source else {
+            return Ok(matches!(std::mem::replace(&mut progress.look_ahead, LookAhead::Done), LookAhead::At(..)));
+        };
+        let index = progress.destination.as_ref().map_or(&source.name, |(name, _)| name).clone();
         let noops = (matches - left.len()) as u64;
         // Others' writes wait while a batch is applied. It is the page that shrinks, so that copies cut the same batches.
         let size: usize = left.iter().map(|(write, _)| write.action.bytes() + write.option_bytes()).sum();
@@ -346,8 +398,9 @@ impl Run<'_> {
         }
         if !matches!(job.task, Task::Delete) {
             let writes = Vec::from_iter(left.iter().map(|(write, _)| write));
-            let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &page.indexes[0].schema);
-            let is_in_doubt = new.are_in_doubt((script.is_none() && progress.sources.len() == 1).then_some(original));
+            let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &source.schema);
+            let is_in_doubt =
+                new.are_in_doubt((job.script.is_none() && progress.sources.len() == 1).then_some(original));
             if job.looks_ahead(progress, (&advanced, left.len() as u64), &new, is_in_doubt) {
                 return Ok(true);
             }
@@ -392,12 +445,12 @@ impl Run<'_> {
                         if is_too_costly(error)
                             && job.script.is_none()
                             && matches!(job.task, Task::Copy(_))
-                            && vouch_for(self.step, &mut write, &page.indexes[0], written).await? =>
+                            && vouch_for(self.step, &mut write, &source, written).await? =>
                     {
                         unpaid.push((write, written));
                     }
                     Err(Error { kind: ErrorKind::NoRoom, .. }) if count > 1 => unpaid.push((write, written)),
-                    _ => self.count(&index.0, outcome, &mut progress.counts),
+                    _ => self.count(&index, outcome, &mut progress.counts),
                 }
             }
             // The next batch is as large as what this epoch could pay for.
@@ -448,6 +501,11 @@ impl Run<'_> {
 }
 
 impl Plan {
+    fn missing_destination(&self, progress: &Progress) -> Option<&Destination> {
+        let Task::Copy(destination) = &self.task else { return None };
+        progress.destination.is_none().then_some(destination)
+    }
+
     /// Whether a page is only looked at for now. It is given by the scroll behind it and the number of its writes.
     fn looks_ahead(
         &self,

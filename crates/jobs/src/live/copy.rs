@@ -280,6 +280,7 @@ fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Docum
         routing,
         source,
         original_epoch: Since(None),
+        cost: Since(0),
     });
     let mut batches = Vec::<VecDeque<Copy>>::new();
     let mut bytes = 0;

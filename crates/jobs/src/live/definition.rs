@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     pub epoch: Epoch,
-    /// Of all but what is carried over in any case: later fields, and write blocks.
+    /// Of all but write blocks, which are carried over, and later fields. The catalog tells if a request has added one.
     hash: u64,
 }
 

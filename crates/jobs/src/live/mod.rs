@@ -5,11 +5,13 @@
 //! copied, the leader holds the source's writes back for a moment, in which the job copies the last changes and proposes
 //! the switch. The coordinator makes that only if the source has not been written to since.
 
+mod brake;
 mod copy;
 mod definition;
 
 use crate::step::PATIENCE;
 use crate::{Job, Stage, Step};
+use brake::{Brake, LONGEST_STEP};
 use copy::{Copied, Indexes, Scan};
 use definition::Reading;
 use epochal_api::reply::Reply;
@@ -51,6 +53,7 @@ pub struct LiveReindex {
     /// The most partitions that a step scans. Each gives at least one document, and all of those must fit in the gateway.
     width: usize,
     next_release: Instant,
+    brake: Brake,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,6 +114,7 @@ impl Job for LiveReindex {
             deletes_source: body.read("delete_source", json::flag)?.unwrap_or(false),
             width: MAX_WIDTH,
             next_release: Instant::now() + BETWEEN_RELEASES,
+            brake: Brake::default(),
         };
         [source, dest, body].into_iter().try_for_each(Object::finish)?;
         check_index_name(&job.destination)?;
@@ -181,9 +185,12 @@ impl Job for LiveReindex {
             (Phase::Starting, since) => {
                 progress.position = ChangePosition::after(since?);
                 // Either index may have changed since it was looked at, but from now on the coordinator sees to that.
-                let indexes = &progress.indexes;
+                let (indexes, reading) = (&progress.indexes, progress.reading);
                 let look = |reader: Reader| async move {
                     let (source, destination) = (find(&reader, &indexes.source)?, find(&reader, &indexes.destination)?);
+                    if reading.is_some_and(|reading| reader.was_remapped_after(source.id, reading.epoch)) {
+                        return Ok(Err(definition::changed(&source.name)));
+                    }
                     own_fault(check_empty(&reader, destination).await.map(|()| source))
                 };
                 let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
@@ -224,6 +231,7 @@ impl Job for LiveReindex {
             _ => {}
         }
         let scan = if let Phase::Scanning(scan) = &mut progress.phase { Some(scan) } else { None };
+        let (began, is_scanning) = (Instant::now(), scan.is_some());
         let copied = copy::step(step, &progress.indexes, &mut progress.position, scan, self.width).await;
         self.width = match &copied {
             Err(failure) if failure.is_over_budget() || failure.status == 429 => self.width / 2,
@@ -248,6 +256,12 @@ impl Job for LiveReindex {
         progress.changes += changes;
 
         let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
+        let is_swamped = !has_caught_up || changes > created && began.elapsed() > LONGEST_STEP;
+        if let Some(delay) =
+            self.brake.after(began.elapsed(), is_swamped, is_scanning || progress.awaited.is_some()).filter(|_| is_at_9)
+        {
+            step.ask_for(JobEffect::SlowWrites(source, delay));
+        }
         progress.phase = match progress.phase.clone() {
             Phase::Scanning(scan) if scan.is_finished() => Phase::Following(1),
             Phase::Following(steps @ 1..) if has_caught_up => {
@@ -268,10 +282,8 @@ impl Job for LiveReindex {
             }
             phase => phase,
         };
-        // In these phases, it has asked for nothing else.
-        if is_at_9
-            && matches!(progress.phase, Phase::Scanning(_) | Phase::Following(1..))
-            && Instant::now() >= self.next_release
+        // In these phases, it has asked for nothing that the next step would not ask for again.
+        if is_at_9 && matches!(progress.phase, Phase::Scanning(_) | Phase::Following(1..)) && began >= self.next_release
         {
             step.ask_for(JobEffect::Release(progress.position.epoch));
             self.next_release = Instant::now() + BETWEEN_RELEASES;

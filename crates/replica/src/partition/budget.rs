@@ -45,6 +45,8 @@ pub(super) struct Bill {
     /// With this much [available](Budget::available), or any more, it comes out the same.
     pub needed: u64,
     pub cost: u64,
+    /// So much of that is not taken from its request.
+    pub prepaid: u64,
     /// How many of its keywords were new to their groups' columns. That is known too late to refuse the item, but counts
     /// against the request's later ones.
     pub distinct_keywords: usize,
@@ -92,7 +94,7 @@ impl Budget {
     pub(super) fn pay_for(&mut self, speculative: &Budget) -> bool {
         let mut after = self.clone();
         for bill in speculative.bills.iter().flatten() {
-            if after.has_given_up || bill.needed > after.available(bill.payer) {
+            if after.has_given_up || bill.needed > after.available(bill.payer, bill.prepaid) {
                 return false;
             }
             after.pay(*bill);
@@ -128,9 +130,9 @@ impl Budget {
         self.has_given_up
     }
 
-    /// The most that a request's next item may cost.
-    pub(super) fn available(&self, payer: Payer) -> u64 {
-        self.patience.min(if self.bills.is_some() { MAX_SPECULATIVE_ITEM } else { self.affordable(payer) })
+    /// The most that a request's next item may cost, if so much is [prepaid](epochal_model::Prepaid).
+    pub(super) fn available(&self, payer: Payer, prepaid: u64) -> u64 {
+        self.patience.min(if self.bills.is_some() { MAX_SPECULATIVE_ITEM } else { self.affordable(payer, prepaid) })
     }
 
     /// See [`Grant::outgrown`].
@@ -138,9 +140,9 @@ impl Budget {
         self.requests[payer.0].grant.outgrown.0
     }
 
-    fn affordable(&self, payer: Payer) -> u64 {
+    fn affordable(&self, payer: Payer, prepaid: u64) -> u64 {
         let Grant { allowance, max_draw, .. } = self.requests[payer.0].grant;
-        allowance.saturating_add(max_draw.min(self.share_left(payer) + self.open_left))
+        allowance.saturating_add(prepaid).saturating_add(max_draw.min(self.share_left(payer) + self.open_left))
     }
 
     fn share_left(&self, Payer(place): Payer) -> u64 {
@@ -162,8 +164,9 @@ impl Budget {
         let share_left = self.share_left(payer);
         let Request { grant, shared_drawn, spent } = &mut self.requests[payer.0];
         *spent += cost;
-        let drawn = cost.saturating_sub(grant.allowance);
-        grant.allowance -= cost - drawn;
+        let owed = cost.saturating_sub(bill.prepaid);
+        let drawn = owed.saturating_sub(grant.allowance);
+        grant.allowance -= owed - drawn;
         grant.max_draw = grant.max_draw.saturating_sub(drawn);
 
         let of_share = drawn.min(share_left);
@@ -188,9 +191,10 @@ impl Budget {
     }
 
     /// Fails an item that costs more than is [available](Self::available). The request's later items then fail too, so
-    /// that a client which sends them again finds its writes to a document in their order.
-    pub(super) fn refuse(&mut self, payer: Payer) -> Error {
-        if self.patience < self.affordable(payer) || self.bills.is_some() {
+    /// that a client which sends them again finds its writes to a document in their order. One that is prepaid does not,
+    /// but then the earlier writes to its document are prepaid too.
+    pub(super) fn refuse(&mut self, payer: Payer, prepaid: u64) -> Error {
+        if self.patience < self.affordable(payer, prepaid) || self.bills.is_some() {
             self.has_given_up = true;
         }
         self.requests[payer.0].grant = Grant::default();

@@ -263,7 +263,10 @@ pub(super) fn fetch(
     for wanted in wanted {
         let document = find(wanted).and_then(|row| match (read(row), now) {
             (document, None) => document,
-            (Some(live), Some(_)) => Some(Document { source: live.source.or(Some(Bytes::from_static(b"{}"))), ..live }),
+            (Some(live), Some(_)) => {
+                let source = live.source.or(Some(Bytes::from_static(b"{}")));
+                Some(Document { source, cost: Since(cost(&row)), ..live })
+            }
             (None, Some(now)) => delete_in(row, now),
         });
         bytes += document.as_ref().map_or(0, Document::bytes);
@@ -313,7 +316,7 @@ fn delete_in(row: Row, now: LogTime) -> Option<Document> {
     let Stamp { number: version, seq, epoch, .. } = Stored::of(row).version(now, &mut blob)?.stamp;
     row.blob(&mut blob);
     let id = String::from_utf8_lossy(&blob).into();
-    Some(Document { id, version, seq, epoch, routing: None, source: None, original_epoch: Since(None) })
+    Some(Document { id, version, seq, epoch, routing: None, source: None, original_epoch: Since(None), cost: Since(0) })
 }
 
 fn page_of(
@@ -385,8 +388,8 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
         };
         let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, project));
         let Stamp { number: version, seq, epoch, original_epoch } = stored.stamp;
-        let original_epoch = Since(original_epoch);
-        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source, original_epoch })
+        let (id, original_epoch) = (String::from_utf8_lossy(id).into(), Since(original_epoch));
+        Some(Document { id, version, seq, epoch, routing, source, original_epoch, cost: Since(0) })
     }
 }
 

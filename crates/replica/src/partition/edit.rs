@@ -6,11 +6,12 @@
 
 use super::budget::{Bill, Budget, Payer};
 use super::change_log::{LoggedChange, Recorder};
-use super::decision::{Effect, Rules, check_size, decide, mirrors, next_number, routing};
+use super::decision::{Effect, Rules, decide, mirrors, next_number, routing};
 use super::documents::{KeptSeq, Stamp, Stored, Version, store};
 use super::dry_run::DRY_RUN_SEQ;
 use super::panics::{guarded, read_guarded};
-use super::prices::{self, GroupRows, Quote};
+use super::prices::{self, GroupRows};
+use super::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use super::uncertain::Uncertainty;
 use super::{foresight, scripted};
 use crate::messages::ItemRef;
@@ -18,22 +19,13 @@ use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
-use epochal_model::cost::{
-    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, is_too_costly, too_costly, too_far_outgrown,
-};
-use epochal_model::{
-    Action, Change, EpochHead, Error, ErrorKind, FieldId, GroupId, Index, Provenance, Schema, Seq, Unmappable, Written,
-};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
+use epochal_model::{Action, Change, EpochHead, Error, ErrorKind, GroupId, Index, Seq, Unmappable, Written};
 use epochal_platform::Host;
 use epochal_source::{Analysis, Discovery};
 use epochal_store::{ChangeWriter, Snapshot};
 use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
-
-/// What a copy's original cost when it was accepted is not known. The rest of the limit is for the fields that differ.
-const ASSUMED_COST_OF_AN_ORIGINAL: u64 = MAX_DOCUMENT_COST / 16 * 15;
-/// An outgrown document that is beyond its grant already may still gain one part in so many, so that it stays editable.
-const LEEWAY: u64 = 16;
 
 /// A version whose rows cost more has a wide row, which a node holds once for all of its groups. One that catches up has
 /// several versions waiting for a flush in every group, and the smallest must bear that.
@@ -90,15 +82,6 @@ struct Edit<'a> {
     surcharge: u64,
 }
 
-/// Why a version may cost more than a new document may. More groups and a wider mapping raise the price of what was
-/// accepted long ago, and that must stay editable, and come back from a backup.
-#[derive(Clone, Copy)]
-enum Precedent<'a> {
-    /// It replaces a version, which has this source.
-    Version(&'a Version<'a>, &'a [u8]),
-    Provenance(&'a Provenance),
-}
-
 impl Editor {
     /// Like [`Editor::edit`], for the writes of one [chunk](super::chunks).
     pub(super) fn edit_chunk(
@@ -126,6 +109,8 @@ impl Editor {
                 .sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
             surcharge: 0,
         };
+        let prepaid = items.iter().filter_map(|(item, _)| foresight::prepaid(item));
+        edit.group_rows.use_columns(prepaid.flat_map(|it| it.columns.iter().copied()));
         let mut outcomes = Vec::with_capacity(items.len());
         let mut is_written_again = written_again(items).into_iter();
         for items in items.chunks(LOOKUPS) {
@@ -167,8 +152,9 @@ impl<'a> Edit<'a> {
             return Err(error.clone());
         }
         self.pay_for(item, payer, row, buffers).inspect_err(|error| {
-            // The budget itself refuses all that follows an item for which it had no room.
-            if error.kind != ErrorKind::NoRoom && error.kind.at(self.head.cluster_version.0).is_temporary() {
+            // The budget itself refuses all that follows an item for which it had no room, unless that is prepaid.
+            let is_up_to_the_budget = error.kind == ErrorKind::NoRoom && foresight::prepaid(item).is_none();
+            if !is_up_to_the_budget && error.kind.at(self.head.cluster_version.0).is_temporary() {
                 self.held_back.insert((payer, item.id), error.clone());
             }
         })
@@ -186,13 +172,13 @@ impl<'a> Edit<'a> {
             Some(old) => old.cost,
             None => row.map_or(0, |row| row.cost),
         };
-        // Reading the old version and removing its postings is about half the work of making it.
-        let first_cost = prices::ITEM as u64 + old_cost.min(MAX_DOCUMENT_COST) / 2;
-        let available = self.budget.available(payer);
+        let first_cost = cost_of_replacing(old_cost);
+        let prepaid = foresight::prepaid(item).map_or(0, foresight::with_margin);
+        let available = self.budget.available(payer, prepaid);
         let for_outgrown = self.budget.for_outgrown(payer);
         let old_size = size_if_outgrown(old_cost);
         if self.budget.has_given_up() || first_cost > available || old_size.is_some() && for_outgrown.is_none() {
-            return Err(self.budget.refuse(payer));
+            return Err(self.budget.refuse(payer, prepaid));
         }
         if item.action == Action::Reissue {
             self.budget.admit_reissue(old_cost)?;
@@ -206,7 +192,7 @@ impl<'a> Edit<'a> {
         self.surcharge = old_size.unwrap_or(0) / 2;
         let outcome = self.write(item, row, buffers, &meter, for_outgrown);
         let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom);
-        let outcome = if is_unpaid { Err(self.budget.refuse(payer)) } else { outcome };
+        let outcome = if is_unpaid { Err(self.budget.refuse(payer, prepaid)) } else { outcome };
         if self.surcharge > 0 {
             // They are far larger than their sources suggest, and would be kept until the partition's next write.
             (buffers.old, buffers.new) = Default::default();
@@ -215,6 +201,7 @@ impl<'a> Edit<'a> {
         let of_texts = (cost_of_texts(&self.postings) - of_earlier_texts) as u64;
         self.budget.pay(Bill {
             payer,
+            prepaid,
             // An analyzer that has failed may have looked whether there was room for terms that it never charged for.
             needed: match &outcome {
                 Err(error) if error.kind == ErrorKind::BadDocument => available,
@@ -417,187 +404,4 @@ impl<'a> Edit<'a> {
         self.next_seq += 1;
         Ok((stamp.written(change), shown))
     }
-}
-
-/// The parts of an [`Edit`] that a new source's price depends on, or adds to.
-struct Pricing<'a> {
-    rules: ClusterVersion,
-    schema: &'a Schema,
-    group_rows: &'a mut GroupRows,
-    surcharge: &'a mut u64,
-    /// See [`Grant::outgrown`](epochal_model::cost::Grant::outgrown).
-    for_outgrown: Option<u64>,
-}
-
-impl Pricing<'_> {
-    /// Reads a new source and charges for the version that it will make. Gives the part of that cost which is its own,
-    /// unless the version is [outgrown](size_if_outgrown), and the cost of its rows' values.
-    fn analyse(
-        &mut self,
-        source: &[u8],
-        precedent: Option<Precedent>,
-        analysis: &mut Analysis,
-        meter: &CostMeter,
-    ) -> Result<(u64, usize), Error> {
-        check_size(source)?;
-        let own = CostMeter::new(MAX_DOCUMENT_COST.min(meter.left()));
-        let quote = self.read(self.schema, source, analysis, &own);
-        let quote = quote.and_then(|quote| own.charge(quote.values).map(|()| quote));
-        // What no smaller bulk would cure has its own error, and costs its request no more than the limit.
-        meter.charge(own.spent().min(MAX_DOCUMENT_COST) as usize)?;
-        let (quote, cost) = match precedent {
-            Some(precedent) if own.is_over() => self.judge_by(precedent, source, analysis)?,
-            _ => (quote?, own.spent()),
-        };
-        meter.charge(quote.places)?;
-        self.group_rows.add(analysis, &quote);
-        Ok((cost, quote.values))
-    }
-
-    /// For a source that is too costly for a new document.
-    fn judge_by(
-        &mut self,
-        precedent: Precedent,
-        source: &[u8],
-        analysis: &mut Analysis,
-    ) -> Result<(Quote, u64), Error> {
-        let schema = self.schema;
-        // The source that was accepted, what it cost then, and the fields that the cluster has indexed it in.
-        let (accepted, cost, indexed, now) = match precedent {
-            Precedent::Provenance(Provenance::Backup) => {
-                // It may be read under a later mapping than its own, which adds a little.
-                let price = self.price(schema, source, analysis, MAX_OUTGROWN_COST + MAX_DOCUMENT_COST)?;
-                let cost = if price.total() > MAX_GROWN_COST { MAX_DOCUMENT_COST + price.size() } else { 0 };
-                return Ok(self.accept(price, cost));
-            }
-            Precedent::Provenance(Provenance::Copy { shared, indexed }) => {
-                let only = |fields: &[FieldId]| schema.with_only(|id| fields.binary_search(&id).is_ok());
-                let now = self.price(&only(shared), source, analysis, MAX_GROWN_COST);
-                (source, ASSUMED_COST_OF_AN_ORIGINAL, only(indexed), now)
-            }
-            Precedent::Version(old, old_source) => {
-                let extent = schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
-                let indexed = schema.with_only(|id| usize::from(id.0) < extent.fields);
-                if let Some(size) = size_if_outgrown(old.cost) {
-                    let borne = Borne { source: old_source, schema: &indexed, size };
-                    return self.outgrow(self.granted()?, borne, source, analysis);
-                }
-                let now = self.price(schema, old_source, analysis, MAX_GROWN_COST);
-                (old_source, old.cost, indexed, now)
-            }
-        };
-        let rise = match now {
-            Ok(now) => (now.total() <= MAX_GROWN_COST).then(|| now.total().saturating_sub(cost)),
-            Err(error) => (!is_too_costly(&error)).then_some(0),
-        };
-        // What the price has risen by is waived. Whatever an edit adds counts in full, and stays in the cost that is kept.
-        if let Some(waived) = rise {
-            let max_price = MAX_GROWN_COST.min(MAX_DOCUMENT_COST + waived);
-            match self.price(schema, source, analysis, max_price) {
-                Ok(price) if price.total() <= max_price => {
-                    let cost = price.total().saturating_sub(waived);
-                    return Ok(self.accept(price, cost));
-                }
-                Err(error) if !is_too_costly(&error) => return Err(error),
-                _ if max_price < MAX_GROWN_COST => return Err(too_costly()),
-                _ => {}
-            }
-        }
-        let granted = self.granted()?;
-        let size = self.price(&indexed, accepted, analysis, MAX_GROWN_COST).map_or(0, |price| price.size());
-        self.outgrow(granted, Borne { source: accepted, schema: &indexed, size }, source, analysis)
-    }
-
-    fn granted(&self) -> Result<u64, Error> {
-        self.for_outgrown.ok_or_else(|| ErrorKind::NoRoom.because("an outgrown document has to come alone"))
-    }
-
-    /// To tell what an edit adds to an outgrown document would double the work. So it is held only to what the cluster can
-    /// bear: the price that is `granted`, or what it has `borne` before.
-    fn outgrow(
-        &mut self,
-        granted: u64,
-        borne: Borne,
-        source: &[u8],
-        analysis: &mut Analysis,
-    ) -> Result<(Quote, u64), Error> {
-        let max_size = (borne.size + borne.size / LEEWAY).min(MAX_OUTGROWN_COST + MAX_DOCUMENT_COST / 2);
-        let max_price = granted.max(max_size);
-        match self.price(self.schema, source, analysis, max_price) {
-            // A few more words would multiply a document that has had a row in only a few of the groups.
-            Ok(price)
-                if price.total() <= max_price
-                    || price.size() <= max_size && price.quote.rows <= self.rows_of(borne) =>
-            {
-                // The leeway is not kept, or a series of edits would add it again and again.
-                let size = if price.total() <= granted { price.size() } else { borne.size };
-                let cost = if price.total() > MAX_DOCUMENT_COST { MAX_DOCUMENT_COST + size } else { price.total() };
-                Ok(self.accept(price, cost))
-            }
-            Err(error) if !is_too_costly(&error) => Err(error),
-            _ => Err(too_far_outgrown(granted)),
-        }
-    }
-
-    fn rows_of(&mut self, borne: Borne) -> usize {
-        let price = self.price(borne.schema, borne.source, &mut Analysis::default(), 2 * MAX_OUTGROWN_COST);
-        price.map_or(0, |price| price.quote.rows)
-    }
-
-    /// Gives the cost that is kept.
-    fn accept(&mut self, price: Price, cost: u64) -> (Quote, u64) {
-        *self.surcharge += price.quote.values as u64;
-        // It must not pass for a small document when it is next edited or reissued.
-        (price.quote, cost.max(MAX_DOCUMENT_COST / 2))
-    }
-
-    fn price(
-        &mut self,
-        schema: &Schema,
-        source: &[u8],
-        analysis: &mut Analysis,
-        max_reading: u64,
-    ) -> Result<Price, Error> {
-        let reading = CostMeter::without_lookups(max_reading);
-        let quote = self.read(schema, source, analysis, &reading);
-        *self.surcharge += reading.spent().min(max_reading);
-        Ok(Price { reading: reading.spent(), quote: quote? })
-    }
-
-    fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
-        meter.charge(prices::SOURCE_BYTE * source.len())?;
-        read_guarded(analysis, |it| it.read_by_rules_of(self.rules, schema, source, meter))?;
-        Ok(self.group_rows.quote(analysis))
-    }
-}
-
-/// A version that the cluster has indexed.
-#[derive(Clone, Copy)]
-struct Borne<'a> {
-    source: &'a [u8],
-    /// With only the fields that it was indexed in.
-    schema: &'a Schema,
-    size: u64,
-}
-
-/// All that a source costs now.
-struct Price {
-    reading: u64,
-    quote: Quote,
-}
-
-impl Price {
-    fn total(&self) -> u64 {
-        self.reading + self.quote.values as u64
-    }
-
-    /// What it would be with one group, which no regrouping changes.
-    fn size(&self) -> u64 {
-        self.reading + self.quote.values_of_a_row() as u64
-    }
-}
-
-/// An outgrown version keeps as its cost the most that any other may, and its [size](Price::size) on top.
-fn size_if_outgrown(cost: u64) -> Option<u64> {
-    cost.checked_sub(MAX_DOCUMENT_COST).filter(|&size| size > 0)
 }

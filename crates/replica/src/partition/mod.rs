@@ -23,6 +23,7 @@ mod kept;
 mod numbering;
 mod panics;
 mod prices;
+mod pricing;
 mod recent;
 mod records;
 mod salvage;
@@ -40,7 +41,7 @@ mod witness;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
-pub use foresight::{cost_of_storing, foresee};
+pub use foresight::{Forecast, forecast, foresee};
 pub use histories::read_remains;
 pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
 pub use salvage::Survivor;

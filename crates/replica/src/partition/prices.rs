@@ -88,10 +88,14 @@ impl GroupRows {
         if quote.new_columns == 0 {
             return;
         }
-        self.columns += quote.new_columns;
-        for (ColumnId(column), _) in analysis.covered() {
+        self.use_columns(analysis.covered().map(|(column, _)| column));
+    }
+
+    /// Has every later row pay for a place in these.
+    pub fn use_columns(&mut self, columns: impl Iterator<Item = ColumnId>) {
+        for ColumnId(column) in columns {
             self.is_used.resize(self.is_used.len().max(usize::from(column) + 1), false);
-            self.is_used[usize::from(column)] = true;
+            self.columns += usize::from(!std::mem::replace(&mut self.is_used[usize::from(column)], true));
         }
     }
 }

@@ -143,6 +143,18 @@ impl ByQuery {
     }
 }
 
+/// The copy that has made the choice may have died before it acted, and the time for retries counts from the one that did.
+#[test]
+fn a_first_choice_is_kept_for_ten_minutes_after_any_copy_that_may_have_acted_on_it() {
+    let mut request = ByQuery(cluster());
+    for copy in 0..3 {
+        assert_eq!(request.keep(Bookmark { state: vec![copy], ..Bookmark::default() }).unwrap().state, [0]);
+        pass(&mut request.0, RETRY_TIME);
+    }
+    pass(&mut request.0, 2 * KEY_SLACK);
+    assert_eq!(request.keep(Bookmark { state: vec![9], ..Bookmark::default() }).unwrap().state, [9]);
+}
+
 #[test]
 fn no_copy_of_a_request_by_a_query_repeats_a_batch_however_long_it_is_held_up() {
     for minutes in 0..25 {

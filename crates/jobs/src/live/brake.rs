@@ -1,0 +1,33 @@
+//! Slows the source's writes down while following them leaves a live reindex no time to get on. It would never end otherwise.
+
+use std::time::Duration;
+
+/// It is left so long to get over a surge or a fault by itself.
+const GRACE: Duration = Duration::from_secs(20);
+/// The changes of a longer step could not be copied while writes are held for the switch.
+pub const LONGEST_STEP: Duration = Duration::from_secs(1);
+const LEAST_DELAY: Duration = Duration::from_millis(50);
+/// The leader allows no more.
+const MOST_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Brake {
+    /// The time of the steps that were swamped, less that of the others since.
+    swamped_for: Duration,
+    delay: Duration,
+}
+
+impl Brake {
+    /// Takes note of a step. Gives the delay to ask for, unless there is none and has been none.
+    pub fn after(&mut self, took: Duration, is_swamped: bool, may_ease: bool) -> Option<Duration> {
+        let former = self.delay;
+        self.swamped_for =
+            if is_swamped { (self.swamped_for + took).min(2 * GRACE) } else { self.swamped_for.saturating_sub(took) };
+        if is_swamped && self.swamped_for > GRACE {
+            self.delay = (2 * former).clamp(LEAST_DELAY, MOST_DELAY);
+        } else if may_ease {
+            self.delay = former.saturating_sub(LEAST_DELAY);
+        }
+        (former + self.delay > Duration::ZERO).then_some(self.delay)
+    }
+}
