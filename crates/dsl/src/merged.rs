@@ -14,7 +14,7 @@ use crate::failure::{Failure, Result};
 use crate::json;
 use crate::meter::Meter;
 use epochal_model::{Field, FieldKind, Index, Variety, number};
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Map, Number, Value as Json, json};
 use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -321,7 +321,7 @@ impl<'a> Asked<'a> {
     fn member(&self, around: &[&Json], whole: &Sum) -> Result<(String, Json)> {
         let (kinds, parts) = self.answers(around);
         let mut sum = self.add_up(&parts, whole)?;
-        // Clients go by the type, so it must hold every key. An index that has none does not widen it, which would round them.
+        // Clients go by the type, so it must hold every key. An index that has none does not widen it.
         let with_keys = Vec::from_iter(kinds.iter().zip(&parts).filter(|it| !buckets(it.1).is_empty()).map(|it| *it.0));
         let kinds = if with_keys.is_empty() { kinds } else { with_keys };
         let has_keywords = buckets(&sum).iter().any(|bucket| bucket["key"].is_string());
@@ -329,8 +329,13 @@ impl<'a> Asked<'a> {
         let kind = widest.chain(kinds.first().copied()).find(|kind| kinds.contains(kind));
         let kind = kind.filter(|_| !matches!(self.kind, "avg" | "cardinality")).unwrap_or(self.kind);
         if kind == "dterms" {
-            for bucket in sum["buckets"].as_array_mut().into_iter().flatten().filter(|it| it["key"].is_number()) {
-                bucket["key"] = bucket["key"].as_f64().into();
+            for key in sum["buckets"].as_array_mut().into_iter().flatten().map(|bucket| &mut bucket["key"]) {
+                // A whole number that no double holds keeps its digits, or two buckets would have one key.
+                let is_exact =
+                    |double: &f64| key.as_number().and_then(Number::as_i128).is_none_or(|it| it == *double as i128);
+                if let Some(double) = key.as_f64().filter(is_exact) {
+                    *key = double.into();
+                }
             }
         }
         if let Some(meta) = self.definition.get("meta") {

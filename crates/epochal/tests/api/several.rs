@@ -188,11 +188,15 @@ fn histograms_have_the_empty_buckets_between_the_indexes_and_can_be_keyed() {
 }
 
 #[test]
-fn an_index_of_doubles_that_has_no_bucket_rounds_no_key() {
+fn an_index_of_doubles_rounds_no_key_of_another() {
     let server = Server::start();
     let client = server.client();
     let orders = [1, 2, 2].map(|last| json!({"order": (1_i64 << 62) + last}));
     let parts = [(json!({"order": "double"}), vec![json!({})]), (json!({"order": "long"}), orders.into())];
     load(&client, json!({"order": "long"}), &parts);
     assert_same_facet(&client, json!({"terms": {"field": "order"}}));
+
+    client.put("/part0/_doc/half", json!({"order": 0.5})).ok();
+    let found = client.post("/part*/_search", json!({"aggs": {"a": {"terms": {"field": "order"}}}})).ok();
+    assert_eq!(found["aggregations"]["a"]["buckets"][0], json!({"key": (1_i64 << 62) + 2, "doc_count": 2}));
 }

@@ -11,8 +11,8 @@ use super::rewrite::{bare_search, holds_throughout};
 use super::{Groups, Searcher, nested, two_phase};
 use crate::order;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, OnFailure, Query, ScoreMode, ScriptUse, Search,
-    Seq, SortBy, SortKey, WeightedFunction,
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Hit, OnFailure, Query, ScoreMode, ScriptUse,
+    Search, Seq, SortBy, SortKey, WeightedFunction,
 };
 use futures::future::{BoxFuture, FutureExt};
 
@@ -40,10 +40,19 @@ pub(super) fn search<'a>(
 }
 
 async fn run(searcher: &Searcher<'_, impl Groups>, search: &Search, on_failure: OnFailure) -> Result<Found, Error> {
-    let mut search = Search { query: afresh(&search.query, on_failure, OnFailure::Match), ..search.clone() };
+    run_with(searcher, search, on_failure, on_failure).await
+}
+
+async fn run_with(
+    searcher: &Searcher<'_, impl Groups>,
+    search: &Search,
+    in_query: OnFailure,
+    in_sort: OnFailure,
+) -> Result<Found, Error> {
+    let mut search = Search { query: afresh(&search.query, in_query, OnFailure::Match), ..search.clone() };
     for key in &mut search.sort {
         if let SortBy::Script(script) = &mut key.by {
-            *script = script.again(on_failure);
+            *script = script.again(in_sort);
         }
     }
     run_as_it_is(searcher, &search).await
@@ -67,18 +76,51 @@ async fn answer(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result
     let mut suspects = Vec::new();
     let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
     find_failing(&search.query, is_scored, 1.0, &mut Vec::new(), &mut suspects);
-    for key in search.sort.iter().filter(|_| search.size > 0) {
+    let mut keys = Vec::new();
+    for (place, key) in search.sort.iter().enumerate().filter(|_| search.size > 0) {
         if let SortBy::Script(script) = &key.by {
-            suspects.push(all_of(vec![search.query.clone(), Query::Script(script.again(OnFailure::Match))]));
+            let (must, filter) = (vec![search.query.clone()], vec![Query::Script(script.again(OnFailure::Match))]);
+            keys.push((place, Query::Bool(Bool { must, filter, ..Bool::default() })));
         }
     }
+    let tie_breaker = if matches!(keys[..], [(1.., _)]) { keys.pop() } else { None };
+    suspects.extend(keys.into_iter().map(|(_, failing)| failing));
     for failing in suspects {
         let newest = bare_search(failing, SortBy::Seq, 1);
         if let Some(hit) = run(searcher, &newest, OnFailure::PassOver).await?.hits.first() {
             return Err(failure_for(searcher, &newest.query, hit.seq).await);
         }
     }
-    run(searcher, search, OnFailure::PassOver).await
+    match tie_breaker {
+        Some((place, failing)) => break_ties(searcher, search, place, failing).await,
+        None => run(searcher, search, OnFailure::PassOver).await,
+    }
+}
+
+/// Runs a search whose order has one script, after other keys. That counts only for the matches which those keys put no later
+/// than the page's last hit. No plan can skip any of them, so the search needs no trial unless it meets a failure.
+async fn break_ties(
+    searcher: &Searcher<'_, impl Groups>,
+    search: &Search,
+    place: usize,
+    failing: Query,
+) -> Result<Found, Error> {
+    match run_with(searcher, search, OnFailure::PassOver, OnFailure::Stop).await {
+        Err(error) if error.kind == ErrorKind::Script => {}
+        outcome => return outcome,
+    }
+    let page = run(searcher, search, OnFailure::PassOver).await?;
+    let (sort, after) = (search.sort[..place].to_vec(), search.after.as_ref().map(|after| after[..place].to_vec()));
+    let trial = Search { sort, after, ..bare_search(failing, SortBy::Seq, 1) };
+    let first = run(searcher, &trial, OnFailure::PassOver).await?;
+    let last = page.hits.get(search.size - 1);
+    let is_needed =
+        |hit: &&Hit| last.is_none_or(|last| order::compare_values(&trial.sort, &hit.sort, &last.sort).is_le());
+    // The trial leaves out those that tie with the page before. Such a hit has no value.
+    match first.hits.iter().find(is_needed).or(page.hits.iter().find(|hit| hit.sort[place].is_none())) {
+        Some(hit) => Err(failure_for(searcher, &trial.query, hit.seq).await),
+        None => Ok(page),
+    }
 }
 
 /// Only a scroll or a point in time can go on after a seq. Its first page has tried the scripts at this very epoch, and to do so
@@ -162,8 +204,9 @@ fn find_failing(query: &Query, is_scored: bool, boost: f32, context: &mut Vec<Qu
     let depth = context.len();
     match query {
         _ if !are_in(query) => {}
+        // It goes first, so that the scripts of the context are run only where it has failed.
         Query::Script(script) => {
-            out.push(all_of([context, &[Query::Script(script.again(OnFailure::Match))][..]].concat()))
+            out.push(all_of([&[Query::Script(script.again(OnFailure::Match))][..], context].concat()))
         }
         Query::Constant(inner) => find_failing(inner, false, 1.0, context, out),
         Query::Boost(inner, factor) => {

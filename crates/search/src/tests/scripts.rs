@@ -61,7 +61,7 @@ fn with_a_script(base: &Search) -> Vec<Search> {
         (scored(f32::MAX), vec![SortBy::Score]),
         (scored(2.0), vec![SortBy::Score]),
         (base.query.clone(), vec![by_script.clone()]),
-        (base.query.clone(), vec![SortBy::Score, by_script]),
+        (Query::Constant(base.query.clone().into()), vec![SortBy::Score, by_script]),
     ];
     let sort = |keys: Vec<SortBy>| keys.into_iter().map(|by| SortKey::new(by, true)).collect();
     shapes.into_iter().map(|(query, keys)| Search { query, sort: sort(keys), ..base.clone() }).collect()
@@ -100,6 +100,48 @@ fn a_script_fails_a_search_for_any_match_whether_or_not_the_page_needs_that() {
                     assert_eq!(failure.as_ref().map(|error| error.kind), expected, "seed {seed}: {search:?}");
                     assert!(failure.is_none_or(|error| error.reason.contains("value")));
                 }
+            }
+        });
+    }
+    assert!(outcomes.iter().all(|&times| times >= 10), "{outcomes:?}");
+}
+
+#[test]
+fn a_script_that_breaks_ties_counts_for_just_the_matches_that_can_reach_the_page() {
+    let mut outcomes = [0, 0];
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut random = Random::new(seed, 1000);
+            let mut cluster = cluster(&world, &mut random).await;
+            edit(&mut cluster, &mut random, 20).await;
+            for turn in 0..40 {
+                let (query, size) = (random.search_for_any_word().query, 1 + turn % 4);
+                let by = |source| {
+                    let keys = [SortBy::Score, SortBy::Script(script(source, ScriptResult::Number))];
+                    let sort = keys.map(|by| SortKey::new(by, true)).into();
+                    Search {
+                        query: query.clone(),
+                        sort,
+                        after: None,
+                        from: turn % 2,
+                        size,
+                        count_up_to: 0,
+                        aggregations: Vec::new(),
+                    }
+                };
+                let guarded = by(FORMULAS[0].0);
+                let page = cluster.expected(cluster.latest(), &guarded).hits;
+                let lacking =
+                    Bool { must: vec![query.clone()], must_not: vec![Query::Exists(NUMBERS)], ..Bool::default() };
+                let failing = cluster
+                    .expected(cluster.latest(), &Search { query: Query::Bool(lacking), from: 0, ..guarded })
+                    .hits;
+                let fails =
+                    failing.first().is_some_and(|it| page.get(size - 1).is_none_or(|last| it.sort[0] >= last.sort[0]));
+                outcomes[usize::from(fails)] += failing.len().min(1);
+                let found = cluster.search(random.limits(), cluster.latest(), &by("doc['f2'].value & 7")).await.0;
+                let expected = if fails { Err(ErrorKind::Script) } else { Ok(page) };
+                assert_eq!(found.map(|it| it.hits).map_err(|it| it.kind), expected, "seed {seed}: {query:?}");
             }
         });
     }
