@@ -11,3 +11,8 @@ To put them into the destination would be handier, but no catalog remembers a sw
 **The test** is `a_partition_that_lacks_the_copies_of_a_switch_gives_the_documents_of_its_source`.
 
 **The cost.** A salvage may hold indexes that were deleted on purpose. The operator must copy or delete each.
+
+## The other way round
+
+If the surviving member of the coordinator was the one that had missed the switch, the copy had no name, and was left out: `salvage_by_a_stale_member_drops_a_switched_index.py`.
+It is now saved in the same way. The test is `an_index_that_no_log_names_is_saved_under_another_name`.

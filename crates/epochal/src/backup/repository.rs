@@ -57,7 +57,9 @@ pub fn restore(
     let body = Value::from_iter(body.into_iter().filter(|(_, value)| !value.is_null()));
     let snapshot = snapshot.as_ref().map(|name| format!("/{}", segment(name))).unwrap_or_default();
     let path = format!("/_snapshot/{}{snapshot}/_restore", segment(repository));
-    let done = see_through(&mut target.connect()?, &path, &body)?;
+    let mut gateways = target.connect()?;
+    gateways.add_header(epochal_snapshots::ONLY_ADDS_HEADER, "true");
+    let done = see_through(&mut gateways, &path, &body)?;
     let names = Vec::from_iter(done["indices"].as_array().into_iter().flatten().filter_map(Value::as_str));
     Ok(writeln!(
         stdout(),

@@ -77,11 +77,10 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     let (mut sources, mut whole_through) = survivors::choose(&remains, from, &hosts)?;
     let survivors = Vec::from_iter(sources.iter().map(|source| &source.survivor));
     let mut indexes = newest_indexes(&remains, &survivors)?;
-    report_nameless(&remains, &survivors, &indexes)?;
     let last_epoch = survivors.iter().map(|it| it.last_epoch()).fold(remains.sealed, Epoch::max);
     let after_epoch = last_epoch.0 + EPOCH_LEAP;
-    for Source { survivor, .. } in sources.iter_mut().filter(|it| it.survivor.epoch() < last_epoch) {
-        add_deleted_indexes(&remains, survivor, &mut indexes)?;
+    for Source { survivor, .. } in &mut sources {
+        add_unlisted_indexes(&remains, last_epoch, survivor, &mut indexes)?;
     }
     if report_lost_rows(&mut sources, &indexes)? {
         whole_through = remains.origin;
@@ -135,24 +134,30 @@ fn newest_indexes(remains: &Remains, survivors: &[&Survivor]) -> Result<Vec<Arc<
     Ok(by_name.into_values().collect())
 }
 
-/// A partition that is behind may have the only copy of some documents in an index that was copied and deleted later, as by a switch.
-fn add_deleted_indexes(remains: &Remains, survivor: &mut Survivor, indexes: &mut Vec<Arc<Index>>) -> Result<()> {
+/// After a switch, some documents may be only in an index that the catalog lacks. That is the deleted source if their partition
+/// is behind, and the copy if the catalog is.
+fn add_unlisted_indexes(
+    remains: &Remains,
+    last_epoch: Epoch,
+    survivor: &mut Survivor,
+    indexes: &mut Vec<Arc<Index>>,
+) -> Result<()> {
     let logged = survivor.indexes_after(Epoch(0))?;
     for id in BTreeSet::from_iter(survivor.stored_indexes().into_iter().chain(logged.keys().copied())) {
-        if id > remains.last_index || indexes.iter().any(|index| index.id == id) {
+        let is_deleted = id <= remains.last_index || logged.contains_key(&id);
+        if is_deleted && survivor.epoch() == last_epoch || indexes.iter().any(|index| index.id == id) {
             continue;
         }
         let page = survivor.scan(id, 0)?;
         if page.documents.is_empty() && page.next.is_none() {
             continue;
         }
+        let (kind, fate) =
+            if is_deleted { ("deleted", "deleted later") } else { ("nameless", "made later than any log tells") };
         let former = logged.get(&id).map_or("index", |(_, index)| &index.name);
-        let mut names = (id.0..).map(|number| format!("deleted-{number}-{former:.50}"));
+        let mut names = (id.0..).map(|number| format!("{kind}-{number}-{former:.50}"));
         let name = names.find(|name| indexes.iter().all(|index| index.name != *name)).expect("some name is free");
-        writeln!(
-            stdout(),
-            "An index was deleted later, perhaps by a switch. What is left of it is saved as [{name}]."
-        )?;
+        writeln!(stdout(), "An index was {fate}, perhaps by a switch. What is left of it is saved as [{name}].")?;
         indexes.push(Arc::new(Index {
             id,
             name,
@@ -166,16 +171,6 @@ fn add_deleted_indexes(remains: &Remains, survivor: &mut Survivor, indexes: &mut
         }));
     }
     indexes.sort_by(|one, other| one.name.cmp(&other.name));
-    Ok(())
-}
-
-fn report_nameless(remains: &Remains, survivors: &[&Survivor], indexes: &[Arc<Index>]) -> Result<()> {
-    let is_nameless = |id: &IndexId| *id > remains.last_index && indexes.iter().all(|index| index.id != *id);
-    for IndexId(number) in
-        survivors.iter().flat_map(|it| it.stored_indexes()).filter(is_nameless).collect::<BTreeSet<_>>()
-    {
-        writeln!(stdout(), "Index number {number} was made later than any log tells, and is left out.")?;
-    }
     Ok(())
 }
 

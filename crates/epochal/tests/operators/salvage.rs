@@ -587,3 +587,27 @@ fn a_partition_that_lacks_the_copies_of_a_switch_gives_the_documents_of_its_sour
         assert_eq!(documents(to.path())[0]["_source"], json!({"title": "piano"}));
     }
 }
+
+#[test]
+fn an_index_that_no_log_names_is_saved_under_another_name() {
+    let dir = TempDir::new().unwrap();
+    let [data, earlier, to] = ["data", "earlier", "to"].map(|name| dir.path().join(name));
+    run_server(&data, |client| {
+        copy_files(&data.join("coordinator"), &earlier);
+        client.put("/later", json!({"mappings": {"dynamic": false}})).ok();
+        client.put("/later/_doc/1", json!({"title": "piano"})).ok();
+        let mut words = (0..).map(|n| format!("{n:x} "));
+        wait_until("there is a checkpoint", || {
+            client
+                .post("/later/_doc?timeout=60s", json!({"text": String::from_iter(words.by_ref().take(50_000))}))
+                .ok();
+            data.join("partition-0/store/manifest").exists()
+        });
+    });
+    fs::remove_dir_all(data.join("coordinator")).unwrap();
+    copy_files(&earlier, &data.join("coordinator"));
+    files(&data.join("partition-0/log")).keys().for_each(|path| fs::remove_file(path).unwrap());
+    let report = stdout(salvage(&to, &[&data], &["--accept-loss"]));
+    assert!(report.contains("[nameless-2-index]"), "{report}");
+    assert_eq!(documents(&to)[0]["_source"], json!({"title": "piano"}));
+}

@@ -111,6 +111,23 @@ fn whichever_object_is_lost_the_listed_epochs_are_restored_and_no_older_one_pass
 }
 
 #[test]
+fn a_restore_of_the_last_epoch_fails_if_the_very_last_segment_has_lost_its_changes() {
+    with_backup(async |rig| {
+        rig.must("PUT /shop/_doc/last", json!({})).await;
+        await_listing(rig).await;
+        add_plain_vault(rig).await;
+        await_no_task(rig).await;
+        let changes =
+            rig.bucket.paths("changes").await.into_iter().rfind(|it| !it.as_ref().contains("definitions")).unwrap();
+        let after = changes.as_ref().split('/').nth(2);
+        for path in rig.bucket.paths("log").await.iter().filter(|it| it.filename() > after).chain([&changes]) {
+            rig.bucket.files().delete(path).await.unwrap();
+        }
+        assert!(try_to_restore(rig, "vault", None).await.unwrap_err().contains("give the [epoch]"));
+    });
+}
+
+#[test]
 fn a_snapshot_that_fails_while_its_store_shows_only_some_files_deletes_no_object_of_another() {
     with_plain_vault(async |rig| {
         take(rig, "nightly").await;

@@ -18,6 +18,7 @@ use epochal_model::TemplateKind;
 use hyper::HeaderMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+use std::collections::BTreeMap;
 
 /// Fails unless the cluster could take all of them now.
 pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
@@ -35,6 +36,21 @@ pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
     let state = GlobalState { templates, scripts };
     step.gateway().check_global_state(&state, step.time_left()).await?;
     Ok(state)
+}
+
+/// The name of a template or a script that the cluster has with another definition.
+pub async fn first_replaced(step: &Step, saved: &Definitions) -> Result<Option<String>> {
+    let read = |reader: Reader| async move { Ok(Definitions::read(&reader, &[], 1, true)) };
+    let present = step.request().read(fresh(step), read).await?.value;
+    let by_name = |all: &Definitions| {
+        let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
+        let templates = all.templates.as_array().into_iter().flatten();
+        let templates = templates.map(|it| ((text(&it["name"]), text(&it["api"])), it["definition"].clone()));
+        let scripts = all.scripts.as_object().into_iter().flatten();
+        BTreeMap::from_iter(templates.chain(scripts.map(|(id, body)| ((id.clone(), String::new()), body.clone()))))
+    };
+    let present = by_name(&present);
+    Ok(by_name(saved).into_iter().find(|(key, it)| present.get(key).is_some_and(|other| other != it)).map(|it| it.0.0))
 }
 
 fn headers_for(template: &Json) -> HeaderMap {

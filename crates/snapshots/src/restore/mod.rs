@@ -33,6 +33,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// With this, a restore is refused if it would replace a template or a stored script by another. `epochal restore` sends it.
+pub const ONLY_ADDS_HEADER: &str = "epochal-only-adds";
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Restore {
@@ -46,6 +48,8 @@ pub struct Restore {
     /// `None` if they are left out.
     aliases: Option<Renaming>,
     has_global_state: bool,
+    /// See [`ONLY_ADDS_HEADER`].
+    only_adds: bool,
     plan: Option<Plan>,
 }
 
@@ -129,6 +133,7 @@ impl Job for Restore {
             renaming: Renaming::take(&mut body, "rename_pattern", "rename_replacement")?,
             aliases: body.read("include_aliases", json::flag)?.unwrap_or(true).then_some(aliases),
             has_global_state: body.read("include_global_state", json::flag)?.unwrap_or(false),
+            only_adds: request.headers.contains_key(ONLY_ADDS_HEADER),
             settings: settings.clone(),
             repository,
             snapshot,
@@ -174,6 +179,14 @@ impl Job for Restore {
         }
         if self.has_global_state {
             global_state::read(step, &plan.definitions).await?;
+            if self.only_adds
+                && let Some(name) = global_state::first_replaced(step, &plan.definitions).await?
+            {
+                return Err(self.refusal(&format!(
+                    "the cluster has another template or stored script called [{name}]; delete it, or give --index '*' to \
+                     restore only the indexes"
+                )));
+            }
         }
         let total = chosen.iter().filter_map(|(_, it)| plan.manifest.indexes.get(&it.id)).map(|it| it.documents).sum();
         let (count, made, phase) = (chosen.len(), Vec::new(), Phase::Creating);

@@ -91,9 +91,8 @@ impl Coverage {
         let epoch = self.last.epoch;
         let is_cut_short = self.last.after < self.newest
             && match store.sound_segment(&self.stream, epoch).await? {
-                // The listing of a folder may lack a segment that was written meanwhile. And one that has reached the store
-                // without its objects gets no successor, and was never saved.
-                Some(next) => next.after < self.newest && !store.has_all(next.objects()).await?,
+                // The listing of a folder may lack a segment that was written meanwhile.
+                Some(next) => !store.has_all(next.objects()).await?,
                 None => true,
             };
         if is_cut_short {

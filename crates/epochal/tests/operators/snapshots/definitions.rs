@@ -159,3 +159,24 @@ fn an_alias_with_the_deepest_filter_is_restored_from_a_backup_and_from_a_snapsho
     crate::operators::restorable::run("restore", &archive, client);
     assert_eq!((client.get("/shop/_alias").text, client.get("/shop/_count").ok()["count"].take()), (shown, json!(5)));
 }
+
+#[test]
+fn the_command_replaces_no_newer_script_or_template_by_that_of_a_snapshot() {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({}));
+    let definitions = |number: u64| {
+        let script = json!({"script": {"lang": "painless", "source": number.to_string()}});
+        [("/_scripts/tax", script), ("/_index_template/logs", json!({"index_patterns": "logs", "version": number}))]
+    };
+    definitions(1).into_iter().for_each(|(path, body)| _ = client.put(path, body).ok());
+    take(client, "all");
+    let words = ["restore", "--repository", "vault", "--snapshot", "all", "--url", &client.url];
+    for (path, newer) in definitions(2) {
+        let older = client.get(path).ok();
+        client.put(path, newer).ok();
+        crate::harness::assert_refused(epochal().args(words).output().unwrap(), "has another");
+        client.delete(path).ok();
+        stdout(epochal().args(words).output().unwrap());
+        assert_eq!(client.get(path).ok(), older);
+    }
+}
