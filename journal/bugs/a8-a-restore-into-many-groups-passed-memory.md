@@ -66,3 +66,8 @@ Wide documents were restored, edited and deleted among small ones through kills,
 
 A restore could be held to what its gateway's memory grants, as an edit is, and give a 400 that names `--memory`. That was not built. A price counts work as well as memory, so it would also refuse documents that fit,
 such as that of `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes`. And a small cluster that has borne such a document could then not restore its own backup.
+
+## Where the memory goes
+
+On nine nodes of 768M with six groups, a release build of `dd2593c4` restored that document of 10 million postings once. The nodes that had only two groups took 198 to 312 MB, and those that had its partition too took 671 to 754 MB.
+So the partition takes about 450 MB, and a third of the groups up to 300. On three nodes both would have to shrink by over half, and no cure was found for that. More nodes help, as larger ones do.

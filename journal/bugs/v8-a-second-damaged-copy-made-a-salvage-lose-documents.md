@@ -10,3 +10,8 @@ A document that any replay could not bring to its end is also looked for, by its
 **The test.** `an_edit_of_a_damaged_row_does_not_cost_its_whole_segment` now also wants every edit, and failed before.
 
 **The cost.** A damaged copy is replayed once more, and read through up to twice more.
+
+## A copy without its manifest
+
+The same test found that such a copy had all documents of the other left out: `damaged_manifest_empties_a_salvage.py`. It opened as an empty store, which could read every seq, and was asked before the damaged segment.
+Copies that may never have had a row are now asked last. The test is `a_copy_without_its_manifest_hides_no_row_of_another`.

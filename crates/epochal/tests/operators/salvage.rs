@@ -611,3 +611,15 @@ fn an_index_that_no_log_names_is_saved_under_another_name() {
     assert!(report.contains("[nameless-2-index]"), "{report}");
     assert_eq!(documents(&to)[0]["_source"], json!({"title": "piano"}));
 }
+
+#[test]
+fn a_copy_without_its_manifest_hides_no_row_of_another() {
+    let dir = TempDir::new().unwrap();
+    let [data, other] = ["data", "other"].map(|name| dir.path().join(name));
+    fill(&data, |client| _ = client.post("/shop/_update/1", json!({"doc": {"seen": true}})).ok());
+    lose_first_writes(&data);
+    copy_files(&data, &other);
+    fs::remove_file(data.join("partition-0/store/00000000.terms")).unwrap();
+    flip(&other.join("partition-0/store/manifest"), 30);
+    assert_eq!(saved(&[&data, &other]).0, DOCUMENTS);
+}

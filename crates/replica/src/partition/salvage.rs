@@ -372,7 +372,14 @@ impl Survivor {
     fn page_by_seq(&self, index: IndexId, from: Seq, needed: usize) -> io::Result<(Page, bool)> {
         let mut seqs = from..Seq::MAX;
         let best = self.copies[0].snapshot(index)?;
-        for (place, copy) in self.copies[..needed].iter().enumerate() {
+        // The first that can read some seqs has the last word on them. So one that may never have had their rows comes last.
+        let mut copies = Vec::from_iter(&self.copies[..needed]);
+        copies[1..].sort_by_key(|copy| {
+            let whole_through =
+                self.copies.iter().filter(|it| it.number == copy.number).map(|it| it.whole_through).max();
+            (copy.is_outvoted, Reverse(whole_through), copy.is_last_resort.then(|| Reverse(copy.epoch())))
+        });
+        for (place, copy) in copies.into_iter().enumerate() {
             let snapshot = copy.snapshot(index)?;
             let mut page = match copy.read(index, &snapshot, seqs.clone(), |_, _| true) {
                 Ok(page) => page,

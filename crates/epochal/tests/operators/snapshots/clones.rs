@@ -12,8 +12,9 @@ fn ranges(client: &Client) -> Vec<[u64; 2]> {
 }
 
 /// Two images of a node that has a continuous backup in a folder, with an epoch that it has saved, and the documents of that.
-fn images(folder: &Path) -> ([TempDir; 2], u64, BTreeMap<String, Value>) {
-    let Single { _process: process, client, home: (_ports, data) } =
+/// Its ports must stay unused, since a node does not serve while its twin answers at its former address.
+fn images(folder: &Path) -> ([TempDir; 2], u64, BTreeMap<String, Value>, Ports) {
+    let Single { _process: process, client, home: (ports, data) } =
         Single::with_vault(folder, json!({"continuous": true}));
     wait_until_covered(&client, 1);
     let (epoch, documents) = (write(&client, 0..3), contents(&client, "shop"));
@@ -21,13 +22,13 @@ fn images(folder: &Path) -> ([TempDir; 2], u64, BTreeMap<String, Value>) {
     drop(process);
     let image = TempDir::new().unwrap();
     copy_files(data.path(), image.path());
-    ([data, image], epoch, documents)
+    ([data, image], epoch, documents, ports)
 }
 
 #[test]
 fn the_log_of_one_clone_is_not_replayed_on_the_first_snapshot_of_another() {
     let folder = TempDir::new().unwrap();
-    let ([one, other], ..) = images(folder.path());
+    let ([one, other], .., _ports) = images(folder.path());
     let original = Single::start_in(one, "--snapshot-folder", folder.path());
     let last = (10..110).map(|id| write(&original.client, [id])).max().unwrap();
     wait_until_covered(&original.client, last);
@@ -45,7 +46,7 @@ fn the_log_of_one_clone_is_not_replayed_on_the_first_snapshot_of_another() {
 #[test]
 fn a_moment_that_two_clones_have_saved_is_restored_only_from_a_named_snapshot() {
     let folder = TempDir::new().unwrap();
-    let (images, shared, of_both) = images(folder.path());
+    let (images, shared, of_both, _ports) = images(folder.path());
     let clones = images.map(|dir| Single::start_in(dir, "--snapshot-folder", folder.path()));
     let clients = clones.each_ref().map(|it| &it.client);
     let parted = clients.map(|client| write(client, 3..6)).into_iter().max().unwrap();
