@@ -14,5 +14,16 @@ That takes `ny, new york => ny, new york` for one too. To store the difference w
 
 **What it cost.** Those words are now a phrase, as in OpenSearch, so "new york" no longer finds "york" alone.
 
-**What was left.** Of 2,400 random searches full of such synonyms, 517 found other documents than OpenSearch did, and 81 still do. Two of those agreed before.
-Those that we looked at are nearly all long phrases, with synonyms in the documents too or with a stop word inside a synonym. In some OpenSearch misses the very text. They were not traced.
+## What was left
+
+Of 2,400 random searches full of such synonyms, 517 had found other documents than OpenSearch did, and 81 still did. Such searches were then traced by OpenSearch's `_validate` and Lucene's source.
+`testing/differential/graphs.py` now sends them.
+
+| Whose | Cause | Such as |
+| --- | --- | --- |
+| Ours, [fixed](v8-a-slop-kept-words-off-one-position.md) | With a `slop`, two words could not share a position. | "oak table"~1 missed "nightstand oak" |
+| Ours, [fixed](v9-a-synonym-with-a-stop-word-missed-itself.md) | A text's own words were given up if one of them was a stop word. | "vitamin a bedside table" missed itself |
+| Lucene's | An ordered `spanNear` [never goes back](v8-k16-a-hit-that-only-we-had.md) for the longer of two spans that begin together. | With indexed synonyms, "who the who table" misses itself there |
+| Lucene's | `GraphTokenStreamFiniteStrings` folds a gap into the next word. A synonym that ends there is lost, and so is the gap between two spans. | "vitamin a york" becomes `vitamin york` |
+| Lucene's | With a `slop`, a word that a document has twice at one position passes for two. | "rockers who who"~1 finds "rockers who" there |
+| OpenSearch's | A gap before a first synonym stays in its span, so some word must come before it. | "the bedside table" misses "bedside table" there |

@@ -24,14 +24,27 @@ and `a_point_in_time_keeps_its_slices_through_the_upgrade`.
 ## The cost
 
 Of more than 256 slices, the rest are empty. Slices that inherit the old rule still have the bug, and their tokens have 56 random bits in place of 64.
-A client that ends each slice before it opens the next, with the upgrade's finish in between, gets two rules, and so misses and repeats documents. The cluster has no trace of its earlier slices.
+
+## An export that pauses over the upgrade
+
+A client that ended each slice before it opened the next, with the upgrade's finish in between, got two rules in silence: `testing/reproducers/paused_export_by_slices_meets_two_rules.py`.
+The cluster has no trace of its earlier slices.
+
+The rule now hangs on the index. One from before version 9 gets the new rule from the first slice 0 that inherits nothing, and the catalog notes that.
+Until then any other such slice gets a 400, which says to begin again. It first waits three seconds for slice 0, since workers that start together come in any order.
+The refusal changes nothing, so a worker that only repeats its own slice is refused again. The script now begins again when it is told to.
+The test is `a_slice_is_refused_if_the_earlier_ones_of_its_export_may_have_ended_before_the_upgrade`.
+
+That costs a proposal and a set in the catalog, both of version 9. An older index's first export fails if it does not begin with slice 0.
+
+| Other cures | Why not |
+| --- | --- |
+| The coordinator remembers ended slices for a while | The upgrade itself must count as one. Every export in that time would keep Q3, and a longer pause would still meet two rules. |
+| Slices that come before slice 0 get the old rule | A new export in another order would then get two rules in silence, with no upgrade in between. |
+| The first slice after the upgrade is always refused | Every shop's next export would fail. |
+| A document from before the upgrade keeps its old slice for ever | Each edit must carry that slice into every copy of its row, and the feed must carry it through a switch. A delete and a new write would still move the document. |
 
 ## What is still open
 
-`testing/reproducers/paused_export_by_slices_meets_two_rules.py` shows that last case, and is expected to fail. These cures were weighed, and none was built.
-
-| Cure | Why not |
-| --- | --- |
-| The coordinator remembers ended slices for a while | A slice that ended before version 9 has left no trace, so the upgrade itself must count as one. Every export in that time would then keep Q3, and a longer pause would still meet two rules. |
-| Slice 0 begins a new rule, and the others follow it | Slices that are opened side by side would race, and so get two rules with no upgrade in between. |
-| A document from before the upgrade keeps its old slice for ever | This is exact, since no rule ever changes. But each edit must carry that slice into every copy of the row, also through regrouping and repartitioning. That is a change to applying an epoch, for one export in a cluster's life. |
+A slice 0 that ends an old export and one that begins a new export are the same request to the same state. So the first gets only a warning, and after it the slices of any paused export get the new rule.
+Only the last two cures above would reach that. `testing/reproducers/export_that_ends_with_slice_0_meets_two_rules.py` is expected to fail.

@@ -25,18 +25,13 @@ TESTS = [
 ]
 
 
-def aliases_for(search):
-    """OpenSearch gives empty buckets to the values that an alias's filter hides. See docs/compatibility.md."""
-    return [] if "'min_doc_count': 0" in str(search) else list(FILTERS)
-
-
 class ExtraSearches(Searches):
     def __init__(self, corpus, documents, prefix):
         super().__init__(corpus, documents)
         self.prefix = prefix
 
-    def target(self, search):
-        return self.rng.choice(["listings", "listings", *aliases_for(search)])
+    def target(self):
+        return self.rng.choice(["listings", "listings", *FILTERS])
 
     def script(self, sources):
         return {"source": self.rng.choice(sources), "params": {"least": self.rng.randint(0, 2)}}
@@ -105,8 +100,8 @@ class ExtraSearches(Searches):
 
 
 class SearchesOfSeveral(ExtraSearches):
-    def target(self, search):
-        return self.rng.choice(["part-*", "part-*", f"part-*,-{self.prefix}part-1", *(f"{name}-parts" for name in aliases_for(search))])
+    def target(self):
+        return self.rng.choice(["part-*", "part-*", f"part-*,-{self.prefix}part-1", *(f"{name}-parts" for name in FILTERS)])
 
     def any_search(self):
         # docs/api.md says what a search of several indexes lacks.
@@ -117,7 +112,7 @@ class SearchesOfSeveral(ExtraSearches):
 
 
 class NestedSearchesOfSeveral(NestedSearches):
-    def target(self, search):
+    def target(self):
         return "part-*"
 
     def search(self):

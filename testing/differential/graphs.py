@@ -24,6 +24,10 @@ def analyses():
         filters = {"parts": of("word_delimiter_graph", **dict.fromkeys(options, True)), "long": of("length", min=2)}
         yield name, filters, ["parts", "flatten_graph"], ["parts"], CODES
         yield name + " and length", filters, ["parts", "flatten_graph", "long", "stop"], ["parts", "long", "stop"], CODES
+    flat = {"same": of("synonym", synonyms=SYNONYMS)}
+    for name, kept in ("flat synonyms", []), ("indexed synonyms", ["same"]):
+        yield name, flat, kept, ["same"], WORDS
+        yield name + " and stop", flat, kept + ["stop"], ["same", "stop"], WORDS
 
 
 def definition(filters, kept, asked):

@@ -54,6 +54,22 @@ class Server:
         return self.send("POST", f"/{index}/_search?typed_keys=true", search | {"timeout": "60s"})
 
 
+class Peer(Server):
+    """OpenSearch, made to give no empty buckets to the values that an alias hides. See docs/compatibility.md."""
+
+    def search(self, index, search):
+        if index.removesuffix("-parts") in FILTERS and "aggs" in search:
+            search = search | {"aggs": {name: self.within(index, it) for name, it in search["aggs"].items()}}
+        return super().search(index, search)
+
+    def within(self, alias, aggregation):
+        if (terms := aggregation.get("terms", {})).get("min_doc_count") != 0:
+            return aggregation
+        [listed] = super().search(alias, {"size": 0, "aggs": {"all": {"terms": terms | {"size": 10000}}}})["aggregations"].values()
+        shown = [it["key"] for it in listed["buckets"] if it["doc_count"] or it["key"] == terms.get("missing")]
+        return aggregation | {"terms": {key: it for key, it in terms.items() if key != "exclude"} | {"include": shown}}
+
+
 def difference(ours, theirs, path=""):
     """Where two values first differ, or None. Floats may differ in their last digits."""
     if isinstance(ours, dict) and isinstance(theirs, dict):
@@ -205,7 +221,7 @@ def main():
     parser.add_argument("--searches", type=int, default=2000, help="in each round")
     parser.add_argument("--nested", type=float, default=0.2, help="the share of them that are of nested objects")
     options = parser.parse_args()
-    epochal, opensearch = Server(options.epochal, options.prefix), Server(options.opensearch, options.prefix)
+    epochal, opensearch = Server(options.epochal, options.prefix), Peer(options.opensearch, options.prefix)
     corpus, tally, documents = Corpus(random.Random(options.seed)), collections.Counter(), {}
 
     def note(kind, unlike, request=None):
@@ -228,7 +244,7 @@ def main():
             share_out(server, documents)
         for _ in range(options.searches):
             searches = corpus.rng.choice(nested if corpus.rng.random() < options.nested else [plain, *others])
-            target = searches.target(search := searches.search())
+            search, target = searches.search(), searches.target()
             tally["of several indexes"] += "part" in target
             note("searches", compare_search(epochal, opensearch, search, tally, target), [target, search])
     disagreements = tally.pop("disagreements", 0)

@@ -18,7 +18,7 @@ class Searches:
         """Each option, by that chance, with one of its values."""
         return {name: self.rng.choice(values) for name, values in options.items() if self.rng.random() < chance}
 
-    def target(self, search):
+    def target(self):
         return "listings"
 
     def search(self):

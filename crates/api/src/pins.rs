@@ -59,7 +59,8 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
         "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
         "creation_time": request.deadline.now.0,
         "epoch": pin.epoch,
-    })))
+    }))
+    .telling_of(gateway.untold(pin)))
 }
 
 /// Refuses a name that a point in time cannot stand for. It knows only its index, and not the alias that it was opened by.

@@ -51,6 +51,8 @@ pub struct Reply {
     error_bytes: Option<usize>,
     /// Whether it has passed [`Reply::unless_backed_up`], which then holds.
     is_let_through: bool,
+    /// A pin that it has opened. That is closed unless whoever sends the reply hands it out.
+    pub new_pin: Option<Box<epochal_gateway::UntoldPin>>,
 }
 
 impl Reply {
@@ -65,6 +67,7 @@ impl Reply {
             expiry: None,
             error_bytes: None,
             is_let_through: false,
+            new_pin: None,
         }
     }
 
@@ -107,8 +110,14 @@ impl Reply {
         Reply { epoch: read.stale.then_some(read.epoch), expiry: read.expiry, ..self }
     }
 
+    /// For the only reply that has the id of a pin.
+    pub fn telling_of(self, pin: epochal_gateway::UntoldPin) -> Reply {
+        Reply { new_pin: Some(pin.into()), ..self }
+    }
+
     /// Its status and its body.
     pub fn into_parts(self) -> (u16, Vec<u8>) {
+        self.new_pin.into_iter().for_each(|pin| pin.hand_out());
         (self.status, self.body)
     }
 

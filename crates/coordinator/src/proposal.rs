@@ -209,6 +209,8 @@ pub enum Intent {
     SetRepository(String, Option<Arc<str>>),
     /// Like [`Intent::PlaceTerm`], but it gives the term no mark. From version 8.
     PlaceUnmarked(IndexId, Term, Vec<u32>),
+    /// Notes that an export of these indexes has begun whose slices go by the id. From version 9.
+    SliceById(Vec<IndexId>),
 }
 
 /// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.

@@ -150,16 +150,29 @@ impl Order {
 
     /// Has the hits of a search of this order bring their scores. The engine gives only keys, so the score becomes the last. It
     /// decides nothing there, since `ties` is put before it unless another key leaves no ties.
-    pub fn track_scores(&mut self, search: &mut Search, ties: Option<SortKey>) {
+    pub fn track_scores(&mut self, search: &mut Search, ties: SortKey) {
         if self.equal_score.is_some() || self.place_of_score().is_some() {
             return;
         }
         let has_ties = !search.sort.iter().any(|key| key.by.is_unique());
-        search.sort.extend(ties.filter(|_| has_ties));
+        search.sort.extend(has_ties.then_some(ties));
         self.tracked_score = Some(search.sort.len());
         search.sort.push(BEST_FIRST);
         // No value comes last, so this lets through no hit that ties on all the other keys.
         search.after.iter_mut().for_each(|values| values.resize(search.sort.len(), None));
+    }
+
+    /// How scores are tracked before cluster version 9: as the first key after the client's.
+    pub fn break_ties_by_score(&mut self, search: &mut Search) {
+        if self.equal_score.is_some() || self.place_of_score().is_some() {
+            return;
+        }
+        self.hidden = Some(BEST_FIRST);
+        search.sort = self.keys();
+        if let Some(values) = &mut search.after {
+            values.truncate(search.sort.len() - 1);
+            values.push(None);
+        }
     }
 
     /// Whether `search_after` has a score among its values.
@@ -508,7 +521,7 @@ mod tests {
         let (query, sort) = (Query::All, by_price.keys());
         let mut search =
             Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations: Vec::new() };
-        by_price.track_scores(&mut search, Some(NEWEST_FIRST));
+        by_price.track_scores(&mut search, NEWEST_FIRST);
         assert_eq!(search.sort[1..], [NEWEST_FIRST, BEST_FIRST]);
     }
 

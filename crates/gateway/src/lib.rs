@@ -25,7 +25,7 @@ mod watermark;
 mod waves;
 mod write;
 
-pub use admin::{PinPurpose, Remapped, Terms};
+pub use admin::{PinPurpose, Remapped, Terms, UntoldPin};
 pub use admission::Work;
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_coordinator::{
@@ -35,13 +35,14 @@ pub use epochal_coordinator::{
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{
-    Frequency, Profile, Speller, Spelling, is_decided_by_rows, matches_object, occurrences, rank_objects, windows,
+    Frequency, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object, occurrences,
+    rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
-pub use slices::OldSlices;
+pub use slices::{OldSlices, Slicing};
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 

@@ -243,12 +243,15 @@ impl Server {
         let meter = self.meter_for(&reply, &deadline, &account);
         let end = meter.deadline;
         let reply = if pretty { reply.indented(meter) } else { reply };
-        let reply =
+        let mut reply =
             if work == Some(Work::Read) { reply.unless_backed_up(&account).unwrap_or_else(Into::into) } else { reply };
+        let new_pin = reply.new_pin.take();
         let mut response = reply.into_response(may_compress, account, end);
         // This comes last, since all that is done to a large answer can take seconds.
         if let Some(Err(too_old)) = expiry.map(|expiry| self.gateway.time_left(expiry)) {
             response = Reply::from(Failure::from(too_old)).into_response(false, self.gateway.pool().open(), end);
+        } else if let Some(pin) = new_pin {
+            pin.hand_out();
         }
         warnings.write_to(response.headers_mut());
         opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));

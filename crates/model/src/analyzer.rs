@@ -108,13 +108,7 @@ impl Pipeline {
             Tokenizer::Split(pattern) | Tokenizer::Matches(pattern, _) => Some(pattern),
             _ => None,
         };
-        let in_filters = self.filters.iter().filter_map(|filter| match filter {
-            WordFilter::Edit(WordEdit::Replace(it)) | WordFilter::EditAndKeep(WordEdit::Replace(it)) => {
-                Some(&it.pattern)
-            }
-            WordFilter::Edit(WordEdit::ProtectMatches(pattern)) => Some(pattern),
-            _ => None,
-        });
+        let in_filters = self.filters.iter().filter_map(WordFilter::pattern);
         let captured = self.filters.iter().flat_map(|filter| match filter {
             WordFilter::Capture { patterns, .. } => &patterns[..],
             _ => &[],
@@ -268,6 +262,17 @@ pub enum WordFilter {
 }
 
 impl WordFilter {
+    /// That of an edit.
+    pub fn pattern(&self) -> Option<&String> {
+        match self {
+            WordFilter::Edit(WordEdit::Replace(it)) | WordFilter::EditAndKeep(WordEdit::Replace(it)) => {
+                Some(&it.pattern)
+            }
+            WordFilter::Edit(WordEdit::ProtectMatches(pattern)) => Some(pattern),
+            _ => None,
+        }
+    }
+
     /// Whether it has a list of them.
     pub fn is_synonyms(&self) -> bool {
         matches!(self, WordFilter::Synonyms(_) | WordFilter::FlatSynonyms(_))

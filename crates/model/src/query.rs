@@ -106,6 +106,8 @@ pub struct WeighedPhrase {
     pub stretches: Vec<Stretch>,
     /// As in a [`LoosePhrase`]. Unless it is 0, every reading is one word or a gap.
     pub slop: u32,
+    /// Whether a slop lets different words of it be at one position.
+    pub shares_positions: Since<9, bool>,
     /// That of its words together.
     pub weight: Weight,
 }

@@ -61,6 +61,11 @@ impl Similarity {
         if self.ignores_repeats.0 { frequency.min(1.0) } else { frequency }
     }
 
+    /// For a sum of the frequencies of synonyms, each of which has been [counted](Self::counted) by itself.
+    pub fn with_repeats(self) -> Similarity {
+        Similarity { ignores_repeats: Since(false), ..self }
+    }
+
     /// The most that a word with this inverse document frequency can score.
     pub fn rarity(&self, inverse_frequency: f32) -> f32 {
         match self.formula {

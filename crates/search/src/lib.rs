@@ -66,7 +66,7 @@ pub use limits::Limits;
 pub use nested::{matches_object, rank_objects};
 pub use order::{TopHits, compare_values};
 pub use phrase::occurrences;
-pub use slop::windows;
+pub use slop::{filled_places, windows};
 pub use spelling::Speller;
 pub use step::{Answer, Step};
 pub use tree::is_decided_by_rows;

@@ -8,7 +8,7 @@ use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{add_properties, prefer_default_search};
 use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
-use crate::{Analysis, check_copies, date, excerpt};
+use crate::{Analysis, check_copies, date, doc_count, excerpt};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
@@ -148,9 +148,9 @@ impl<'a> Discovery<'a> {
             outcome = check_copies(self.known, &[], &schema.objects[before.objects..], &schema.nested);
         }
         // Likewise if it has this member, which in OpenSearch makes a document count so many times.
-        let adds_doc_count = schema.fields[before.fields..].iter().any(|field| field.path == "_doc_count");
+        let adds_doc_count = schema.fields[before.fields..].iter().any(|field| field.path == doc_count::DOC_COUNT);
         if adds_doc_count && !self.has_precedents && self.version >= ClusterVersion::V9 {
-            outcome = Err(bad("the metadata field [_doc_count] is not supported; rename it, and use a [sum]".into()));
+            outcome = Err(doc_count::refusal());
         }
         let weight = self.weight + schema.weight_beyond(before);
         let check = |source: &[u8]| match check_fit(self.version, schema, before, source, leave) {

@@ -2,7 +2,8 @@
 
 use crate::condition::Condition;
 use crate::place::Place;
-use crate::slop::windows;
+use crate::slop::{FilledPlace, filled_places, windows};
+use epochal_compat::Since;
 use epochal_model::{Bool, FieldId, Index, Position, Query, Reading, Stretch, Term, WeighedPhrase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -29,10 +30,14 @@ pub struct NumberedPhrase {
     pub words: Vec<(Term, Place)>,
     stretches: Vec<Vec<Vec<Option<u32>>>>,
     slop: u32,
+    shares_positions: Since<9, bool>,
 }
 
 impl NumberedPhrase {
-    pub fn new(index: &Index, WeighedPhrase { field, stretches, slop, .. }: &WeighedPhrase) -> NumberedPhrase {
+    pub fn new(
+        index: &Index,
+        WeighedPhrase { field, stretches, slop, shares_positions, .. }: &WeighedPhrase,
+    ) -> NumberedPhrase {
         let mut numbers = BTreeMap::from_iter(stretches.iter().flatten().flatten().flatten().map(|word| (word, 0)));
         numbers.values_mut().zip(0..).for_each(|(number, place)| *number = place);
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_ref().map(|it| numbers[it])).collect();
@@ -42,6 +47,7 @@ impl NumberedPhrase {
             words: terms.map(|term| (term.clone(), Place::of(index, &term))).collect(),
             stretches: stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect(),
             slop: *slop,
+            shares_positions: *shares_positions,
         }
     }
 
@@ -63,8 +69,7 @@ pub struct Matcher<'a> {
     phrase: &'a NumberedPhrase,
     /// By word, the places that it can fill.
     fills: Vec<u64>,
-    /// The places that are no gaps.
-    places: Vec<usize>,
+    places: Vec<FilledPlace>,
     /// By word, how far into a reading of the first stretch it is, wherever it is the first word of one.
     leads: Vec<Vec<u32>>,
     /// Whether any one of some words fills each place, and just one the first.
@@ -79,11 +84,11 @@ pub struct Matcher<'a> {
 impl<'a> Matcher<'a> {
     pub fn new(phrase: &'a NumberedPhrase) -> Matcher<'a> {
         let mut fills = vec![0; phrase.words.len()];
-        let mut places = Vec::new();
+        let places =
+            filled_places(phrase.stretches.iter().map(|it| it.iter().flatten().flatten()), phrase.shares_positions.0);
         for (place, stretch) in phrase.stretches.iter().enumerate().take(u64::BITS as usize) {
-            let words = || stretch.iter().flatten().flatten().map(|&word| word as usize);
-            words().for_each(|word| fills.get_mut(word).into_iter().for_each(|fills| *fills |= 1 << place));
-            places.extend(words().next().map(|_| place));
+            let words = stretch.iter().flatten().flatten().map(|&word| word as usize);
+            words.for_each(|word| fills.get_mut(word).into_iter().for_each(|fills| *fills |= 1 << place));
         }
         let mut leads = vec![Vec::new(); phrase.words.len()];
         for reading in phrase.stretches.iter().take(1).flatten() {
@@ -144,7 +149,7 @@ impl<'a> Matcher<'a> {
         self.text.resize(place(words[words.len() - 1].0) + 1, 0);
         words.iter().for_each(|&(position, word)| self.text[place(position)] |= self.fills[word as usize]);
         self.work += self.places.len() * (self.text.len() + self.places.len() * words.len());
-        let near_enough = windows(&self.text, self.places.iter().copied()).filter(|window| window.moves <= slop);
+        let near_enough = windows(&self.text, &self.places).filter(|window| window.moves <= slop);
         near_enough.fold(0.0, |frequency, window| frequency + 1.0 / (1.0 + window.moves as f32))
     }
 }

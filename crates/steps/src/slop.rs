@@ -1,6 +1,35 @@
 //! Finds a phrase whose words may be some moves out of place, as Lucene does.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// One of a phrase's places that is no gap.
+#[derive(Clone, Copy)]
+pub struct FilledPlace {
+    place: usize,
+    /// Those that have the same cannot be at one position of a text.
+    family: usize,
+}
+
+/// Takes the words that may fill each place of a phrase. If it `shares_positions`, two places can be filled at one position, as by
+/// a word and its synonym, unless common words link them.
+pub fn filled_places<W: Ord>(
+    phrase: impl Iterator<Item = impl Iterator<Item = W>>,
+    shares_positions: bool,
+) -> Vec<FilledPlace> {
+    let (mut filled, mut first_uses) = (Vec::<FilledPlace>::new(), BTreeMap::new());
+    for (place, words) in phrase.enumerate().take(u64::BITS as usize) {
+        let own = filled.len();
+        for word in words {
+            filled.resize(own + 1, FilledPlace { place, family: if shares_positions { own } else { 0 } });
+            let [from, to] = [own, *first_uses.entry(word).or_insert(own)].map(|number| filled[number].family);
+            if from != to {
+                filled.iter_mut().filter(|it| it.family == from).for_each(|it| it.family = to);
+            }
+        }
+    }
+    filled
+}
 
 /// Some words of a text, one for each of the phrase's.
 pub struct Window {
@@ -14,6 +43,7 @@ pub struct Window {
 #[derive(Clone, Copy)]
 struct Cursor {
     place: usize,
+    family: usize,
     at: usize,
 }
 
@@ -25,11 +55,11 @@ impl Cursor {
 }
 
 /// The tightest windows from left to right. Bit *n* of `text[at]` says that the word there can fill the phrase's place *n*.
-/// `places` are those that are no gaps, and must be two or more.
-pub fn windows(text: &[u64], places: impl Iterator<Item = usize>) -> impl Iterator<Item = Window> {
+/// There must be two or more `places`.
+pub fn windows(text: &[u64], places: &[FilledPlace]) -> impl Iterator<Item = Window> {
     let mut sweep = Sweep { text, cursors: Vec::new(), is_over: false };
-    for place in places {
-        sweep.cursors.push(Cursor { place, at: 0 });
+    for &FilledPlace { place, family } in places {
+        sweep.cursors.push(Cursor { place, family, at: 0 });
         sweep.is_over = sweep.is_over || sweep.seek(sweep.cursors.len() - 1, 0).is_none();
     }
     assert!(sweep.cursors.len() > 1, "a phrase has several words");
@@ -38,7 +68,7 @@ pub fn windows(text: &[u64], places: impl Iterator<Item = usize>) -> impl Iterat
 
 struct Sweep<'a> {
     text: &'a [u64],
-    /// By ascending place. No two are on the same word.
+    /// By ascending place. No two of a family are at the same position.
     cursors: Vec<Cursor>,
     is_over: bool,
 }
@@ -70,10 +100,12 @@ impl Sweep<'_> {
     /// Puts a cursor on its first word from some position on. Of two that meet, the later in the phrase goes on.
     fn seek(&mut self, mut number: usize, mut from: usize) -> Option<()> {
         loop {
-            let place = self.cursors[number].place;
+            let Cursor { place, family, .. } = self.cursors[number];
             let at = from + self.text.get(from..)?.iter().position(|fills| fills >> place & 1 == 1)?;
             self.cursors[number].at = at;
-            let Some(met) = (0..self.cursors.len()).find(|&other| other != number && self.cursors[other].at == at)
+            let is_in_the_way = |other: Cursor| other.at == at && other.family == family;
+            let Some(met) =
+                (0..self.cursors.len()).find(|&other| other != number && is_in_the_way(self.cursors[other]))
             else {
                 return Some(());
             };
@@ -88,7 +120,9 @@ fn a_window_counts_the_moves_that_would_make_the_phrase() {
     let moves = |phrase: &str, text: &str| {
         let fills = |word| phrase.bytes().enumerate().map(|(place, wanted)| u64::from(word == wanted) << place).sum();
         let text: Vec<u64> = text.bytes().map(fills).collect();
-        Vec::from_iter(windows(&text, 0..phrase.len()).map(|window| window.moves))
+        Vec::from_iter(
+            windows(&text, &filled_places(phrase.bytes().map(std::iter::once), true)).map(|window| window.moves),
+        )
     };
     assert_eq!(moves("ab", "aaxb"), [1]);
     assert_eq!(moves("ab", "ba"), [2]);

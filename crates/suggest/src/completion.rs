@@ -151,8 +151,9 @@ impl Suggester<'_> {
         let mut best: Vec<Found> = Vec::new();
         let mut seen = BTreeSet::<Seq>::new();
         let by_weight = SortKey::new(SortBy::Field(self.id, SortMode::Max), true);
+        let ties = if self.corpus.meter.is_at_version_9() { sort::LAST_WRITTEN_FIRST } else { sort::NEWEST_FIRST };
         for (boost, query) in self.lists() {
-            let (sort, size) = (vec![by_weight.clone(), sort::LAST_WRITTEN_FIRST], FIRST_PAGE.max(2 * self.size));
+            let (sort, size) = (vec![by_weight.clone(), ties.clone()], FIRST_PAGE.max(2 * self.size));
             let mut search =
                 Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() };
             loop {
@@ -197,7 +198,12 @@ impl Suggester<'_> {
         let schema = &self.corpus.index.schema;
         let own = Query::Terms(self.id, vec![context_term(&context.name, &context.value)]);
         let path = contexts_of(self.field).find(|(name, _)| *name == context.name).and_then(|(_, path)| path);
-        let is_whole = |it: &Field| it.kind == FieldKind::Keyword && it.indexed && it.ignore_above.is_none();
+        let is_whole = |it: &Field| {
+            it.kind == FieldKind::Keyword
+                && it.indexed
+                && it.ignore_above.is_none()
+                && (it.analyzer.is_none() || self.corpus.meter.is_at_version_9())
+        };
         match path.and_then(|path| schema.find(path)) {
             _ if context.is_prefix => Query::All,
             None => own,
@@ -247,7 +253,12 @@ impl Suggester<'_> {
             for value in values_of(id)? {
                 self.corpus.meter.check_time()?;
                 // A value that its field has passed over is no context.
-                shared.extend(normalized(schema, field, &value).ok().map(|value| (name, value.into_owned())));
+                let value = if self.corpus.meter.is_at_version_9() {
+                    normalized(schema, field, &value)
+                } else {
+                    Ok(value.as_str().into())
+                };
+                shared.extend(value.ok().map(|value| (name, value.into_owned())));
             }
         }
         let (shared, mut own_contexts) =
@@ -274,7 +285,7 @@ impl Suggester<'_> {
                         let contexts = [own_contexts.clone(), shared.clone()];
                         found.push(Found {
                             hit: hit.clone(),
-                            seq_no: document.seq,
+                            seq_no: if self.corpus.meter.is_at_version_9() { document.seq } else { hit.seq },
                             text: input.into(),
                             score,
                             contexts,

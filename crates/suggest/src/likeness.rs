@@ -101,7 +101,7 @@ impl<'a> Likeness<'a> {
                     fields.extend((has_words(field) && !fields.contains(&id)).then_some(id));
                 }
                 let mut others = fields_with_words(schema);
-                others.retain(|id| !fields.contains(id));
+                others.retain(|id| !fields.contains(id) && corpus.meter.is_at_version_9());
                 for pattern in names.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)) {
                     corpus.meter.check_time()?;
                     fields.extend(others.extract_if(.., |id| pattern.fits(&schema.field(*id).name)));
@@ -194,12 +194,14 @@ impl<'a> Likeness<'a> {
         words: &mut Words,
     ) -> Result<()> {
         let mut bytes = 0;
-        each_word(&index.schema, field, analyzer, text, |token| match words.get_mut(token.word) {
-            Some(repeats) => *repeats += 1,
-            None if bytes > MAX_WORDS * WORD_BYTES => {}
-            None => {
-                bytes += WORD_BYTES + 3 * token.word.len();
-                words.insert(token.word.into(), 1);
+        each_word((&index.schema, self.corpus.meter), field, analyzer, text, |token| {
+            match words.get_mut(token.word) {
+                Some(repeats) => *repeats += 1,
+                None if bytes > MAX_WORDS * WORD_BYTES => {}
+                None => {
+                    bytes += WORD_BYTES + 3 * token.word.len();
+                    words.insert(token.word.into(), 1);
+                }
             }
         })?;
         self.corpus.meter.spend(bytes)

@@ -101,7 +101,7 @@ struct Counts {
 
 pub async fn suggest(corpus: Corpus<'_>, options: Object, text: &str, words_left: &mut usize) -> Result<Vec<u8>> {
     let suggester = Suggester::parse(&corpus.index.schema, options)?;
-    let typed = suggester.words(&corpus.index.schema, text)?;
+    let typed = suggester.words(corpus, text)?;
     let lookups = typed.iter().map(|words| words.len() * suggester.generators.len()).sum();
     *words_left = words_left.checked_sub(lookups).ok_or_else(too_long)?;
     let mut options = Vec::new();
@@ -168,10 +168,10 @@ impl<'a> Suggester<'a> {
     }
 
     /// Each word that was typed, followed by its synonyms. A text of too many gets no corrections.
-    fn words(&self, schema: &Schema, text: &str) -> Result<Vec<Vec<String>>> {
+    fn words(&self, corpus: Corpus, text: &str) -> Result<Vec<Vec<String>>> {
         let mut typed: Vec<Vec<String>> = Vec::new();
         let mut position = None;
-        each_word(schema, self.field, self.analyzer, text, |token| {
+        each_word((&corpus.index.schema, corpus.meter), self.field, self.analyzer, text, |token| {
             let is_beside = position.replace(token.position) == Some(token.position);
             let has_room = typed.len() < self.token_limit;
             match typed.last_mut().filter(|_| is_beside && token.is_synonym()) {

@@ -171,7 +171,7 @@ pub fn name_missing_index(failure: Failure, expression: &str) -> Failure {
 
 /// Adds fields to a mapping, or changes what becomes of unknown ones.
 pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    let mappings = &json::parse(&request.required_body()?, request.meter())?;
+    let as_sent = &json::parse(&request.required_body()?, request.meter())?;
     // They have nothing to choose among, as the one index or alias must exist.
     Selection::from_params(&mut request.params)?;
     let is_for_one = request.params.flag("write_index_only")?.unwrap_or(false);
@@ -182,7 +182,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let is_upgraded = request.analysis_rules().await? >= epochal_model::AnalysisRules::V8;
     let has_prefixes = idle_options::has_prefixes(&request).await?;
     let change = |schema: &Schema| {
-        let (mut mappings, has_defaults) = (mappings.clone(), settings::gives_defaults(schema));
+        let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
         idle_options::remove(
             &mut mappings,
             idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
@@ -203,6 +203,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
         }
         if !is_restoring {
             epochal_source::check_copies(schema, &change.fields, &change.objects, &change.nested)?;
+            epochal_platform::in_proportion_to(work, || epochal_source::check_omissions(schema, as_sent))?;
         }
         if !is_upgraded {
             return settings::check_version(&schema.changed(change.clone(), epochal_model::Epoch(0))?, false)

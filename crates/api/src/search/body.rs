@@ -306,8 +306,8 @@ impl SearchBody {
         Err(Failure::invalid(&format!("{obstacle} in a scroll context")))
     }
 
-    pub fn is_sliced(&self) -> bool {
-        self.slice.is_some()
+    pub fn slice_number(&self) -> Option<u64> {
+        self.slice.map(|(number, _)| number)
     }
 
     pub fn with_old_slices(&self) -> SearchBody {
@@ -474,12 +474,11 @@ impl SearchBody {
 
     /// Those that break ties, and then the score if it is only to be shown.
     fn add_hidden_keys(&self, order: &mut Order, search: &mut Search, version: ClusterVersion) {
+        // An older gateway may give the next page, and has the score break ties.
+        if self.track_scores && version < ClusterVersion::V9 {
+            order.break_ties_by_score(search);
+        }
         if self.scrolls_after.is_some() {
-            // An older gateway may give the next page, and reads the values in a scroll's id in this order.
-            if self.track_scores && version < ClusterVersion::V9 {
-                search.sort.retain(|key| key.by != SortBy::Seq || order.needs_pit_to_page());
-                order.track_scores(search, None);
-            }
             // Only a key can say where among the ties the last page ended.
             if search.sort.iter().all(|key| key.by != SortBy::Seq) {
                 search.sort.push(sort::NEWEST_FIRST);
@@ -489,7 +488,7 @@ impl SearchBody {
         }
         if self.track_scores {
             // Left to themselves, documents that tie come newest first, and nested objects as in their source.
-            order.track_scores(search, Some(SortKey::new(SortBy::Seq, self.within.is_none())));
+            order.track_scores(search, SortKey::new(SortBy::Seq, self.within.is_none()));
         }
     }
 }

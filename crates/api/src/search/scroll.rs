@@ -16,7 +16,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{OldSlices, Pin, PinPurpose, PinUse, Read, ReadOptions, Reader};
+use epochal_gateway::{Pin, PinPurpose, PinUse, Read, ReadOptions, Reader, Slicing};
 use epochal_model::{Account, Epoch, Error, ErrorKind, Index, IndexId, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -141,7 +141,12 @@ impl Scroll {
             let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
             let choose = |reader| async move { own_fault(what_to_pin(&reader, body, now)) };
             let chosen = request.read(options, choose).await?;
-            let Some((name, others, slices)) = chosen.value? else { return Ok(None) };
+            let Some((name, others, slicing)) = chosen.value? else { return Ok(None) };
+            let slice = body.slice_number().unwrap_or(0);
+            if slicing.changes_the_rule() && slice == 0 {
+                request.warnings.add("this [slice] fits none that was read before the upgrade to cluster version 9");
+            }
+            let slices = Box::pin(request.gateway.settle_slicing(slicing, slice, request.deadline.left())).await?;
             let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
             let indexes = (!is_for_any).then_some((name.as_str(), others));
             let purpose = PinPurpose { application: request.application, slices, chooses_writes: body.chooses_writes };
@@ -272,15 +277,15 @@ impl Scroll {
 }
 
 /// An alias of one index is pinned by its own name, which the coordinator looks up in the very epoch that it pins.
-fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, Vec<IndexId>, OldSlices)>> {
+fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, Vec<IndexId>, Slicing)>> {
     let indexes = body.indexes(reader)?;
     let Some((index, others)) = indexes.split_first() else { return Ok(None) };
     let name = match &body.target {
         Target::Index(name) if reader.index(name).is_ok() => name,
         _ => &index.name,
     };
-    let slices = if body.is_sliced() { reader.old_slices_of(index.id, now) } else { OldSlices::default() };
-    Ok(Some((name.clone(), others.iter().map(|other| other.id).collect(), slices)))
+    let slicing = body.slice_number().map(|_| reader.slicing_of(&indexes, now)).unwrap_or_default();
+    Ok(Some((name.clone(), others.iter().map(|other| other.id).collect(), slicing)))
 }
 
 fn ended() -> Error {
@@ -288,7 +293,8 @@ fn ended() -> Error {
 }
 
 async fn page(reader: &Reader, body: &SearchBody, pin: Pin, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
-    let as_before = (body.is_sliced() && reader.has_old_slices(pin)).then(|| Box::new(body.with_old_slices()));
+    let as_before =
+        (body.slice_number().is_some() && reader.has_old_slices(pin)).then(|| Box::new(body.with_old_slices()));
     let body = as_before.as_deref().unwrap_or(body);
     let is_first = cursor.total.is_none();
     if is_first {
@@ -361,9 +367,6 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     }
     let (mut body, typed_keys) = parse_search(&mut request, index)?;
     body.selection = selection;
-    if let Some(timeout) = body.timeout {
-        request.deadline.set(timeout);
-    }
     pins::wait_for(&request, min_epoch).await?;
     let Some(Begun { scroll, page, .. }) = Scroll::begin(&request, request.account, &body, keep_alive).await? else {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
@@ -378,7 +381,7 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     if outcome.is_err() {
         scroll.close(&request).await;
     }
-    outcome
+    outcome.map(|reply| reply.telling_of(request.gateway.untold(scroll.pin())))
 }
 
 /// `_search/scroll`.
@@ -434,6 +437,9 @@ fn parse_search(request: &mut Request<'_>, index: Option<&str>) -> Result<(Searc
     body.bytes = request.account.charged() - before;
     let typed_keys = take_common_params(request, std::slice::from_mut(&mut body))?;
     request.params.finish()?;
+    if let Some(timeout) = body.timeout {
+        request.deadline.set(timeout);
+    }
     body.check_scroll().map(|()| (body, typed_keys))
 }
 

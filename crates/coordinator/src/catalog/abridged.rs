@@ -45,6 +45,7 @@ impl Abridger {
         let mut abridged = Catalog {
             switches: catalog.switches.clone(),
             pins: catalog.pins.clone(),
+            sliced_by_id: catalog.sliced_by_id.clone(),
             entries: catalog.entries.clone(),
             links: catalog.links.iter().filter(|link| !is_link_known(link.added)).cloned().collect(),
             templates: catalog.templates.clone(),

@@ -73,6 +73,8 @@ pub struct Catalog {
     pub(crate) former_scripts: Since<9, Arc<Vec<FormerScript>>>,
     /// Oldest first.
     pub(crate) switches: Since<9, Vec<Switched>>,
+    /// Those indexes from before cluster version 9 whose scrolls are sliced by the id by now, as those of later ones are.
+    pub(crate) sliced_by_id: Since<9, Arc<std::collections::BTreeSet<IndexId>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +159,12 @@ impl Catalog {
     pub fn cluster_version_at(&self, epoch: Epoch) -> ClusterVersion {
         let latest = self.first_epochs.0.iter().rfind(|&&(first, _)| first <= epoch);
         latest.map_or(ClusterVersion::V7, |&(_, version)| version)
+    }
+
+    /// Whether some slices of an unfinished export of this index may have gone by `_seq_no`.
+    pub fn may_have_old_slices(&self, id: IndexId) -> bool {
+        self.entry(id).is_some_and(|entry| self.cluster_version_at(entry.created) < ClusterVersion::V9)
+            && !self.sliced_by_id.0.contains(&id)
     }
 
     /// The indexes that exist at an epoch, with their latest mappings.

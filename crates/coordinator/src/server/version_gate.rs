@@ -87,6 +87,7 @@ fn first_version(intent: &Intent) -> ClusterVersion {
         | ChangeKey(..)
         | SetRepository(..)
         | PlaceUnmarked(..) => ClusterVersion::V8,
+        SliceById(_) => ClusterVersion::V9,
     }
 }
 

@@ -437,6 +437,7 @@ impl State {
                 self.open_pin(None, true, keep_alive, token, Some(now), holder.0)
             }
             Intent::Attach(pin, text) => self.attach(pin, text),
+            Intent::SliceById(indexes) => Ok(self.slice_by_id(indexes)),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
                 Ok(Outcome::Done)

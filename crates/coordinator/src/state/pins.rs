@@ -92,6 +92,14 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn slice_by_id(&mut self, mut indexes: Vec<IndexId>) -> Outcome {
+        indexes.retain(|&id| self.catalog.may_have_old_slices(id));
+        if !indexes.is_empty() {
+            Arc::make_mut(&mut self.edit_catalog().sliced_by_id.0).extend(indexes);
+        }
+        Outcome::Done
+    }
+
     pub fn attachment(&self, pin: Pin) -> Option<Arc<str>> {
         self.attachments.0.get(&pin).cloned()
     }

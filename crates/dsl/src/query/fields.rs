@@ -179,6 +179,7 @@ impl Compiler<'_> {
             Query::Bool(clauses) => {
                 Ok(Query::Bool(Bool { must: each(clauses.must)?, should: each(clauses.should)?, ..clauses }))
             }
+            Query::Best(options, others) => Ok(Query::Best(each(options)?, others)),
             Query::Term(_, word) => self.blend(&[word], group, fields),
             Query::Synonyms(_, words) => self.blend(&words, group, fields),
             Query::Phrase(_, stretches) => {

@@ -149,7 +149,7 @@ impl Compiler<'_> {
     /// With `analyze_wildcard`, each word at the last position is a prefix, and the earlier ones are whole.
     fn analyzed_prefix(&mut self, settings: &Settings, syntax: Syntax, field: FieldId, text: &str) -> Result<Query> {
         let name = &self.schema.field(field).name;
-        let analyzer = settings.wanted.analyzer_for(self.schema, field)?;
+        let analyzer = self.analyzer_for(field, &settings.wanted)?;
         let positions = self.analyze(|cost| {
             let mut positions = BTreeMap::<u32, Vec<String>>::new();
             analyzer.tokens_within(text, cost, |token| {

@@ -6,7 +6,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
+use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Stretch, Symbol, Variety};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
 
@@ -59,19 +59,24 @@ pub struct Fuzziness {
 }
 
 impl Wanted {
-    pub(super) fn analyzer_for<'s>(&self, schema: &'s Schema, field: FieldId) -> Result<Analyzer<'s>> {
-        match &self.analyzer {
-            None => Ok(Analyzer::of_searches(schema, schema.field(field))),
-            Some(name) => analyzer_named(schema, name),
-        }
-    }
-
     fn without_words(&self) -> Query {
         if self.wordless_matches { Query::All } else { NO_CHOICE }
     }
 }
 
-impl Compiler<'_> {
+impl<'a> Compiler<'a> {
+    pub(super) fn analyzer_for(&self, field: FieldId, wanted: &Wanted) -> Result<Analyzer<'a>> {
+        match &wanted.analyzer {
+            None => Ok(Analyzer::of_searches(self.schema, self.schema.field(field)).at(self.meter.cluster_version)),
+            Some(name) => self.analyzer_named(name),
+        }
+    }
+
+    fn analyzer_named(&self, name: &str) -> Result<Analyzer<'a>> {
+        let analyzer = Analyzer::named(self.schema, name).map(|it| it.at(self.meter.cluster_version));
+        analyzer.ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))
+    }
+
     pub(super) fn full_text(&mut self, manner: Manner, name: &str, options: &mut Object) -> Result<Query> {
         let is_lenient = options.read("lenient", json::flag)?.unwrap_or(false);
         let query = self.in_field(name, &Wanted { is_lenient, ..Wanted::parse(manner, options)? });
@@ -165,21 +170,45 @@ impl Compiler<'_> {
         let Some((field, _)) = self.schema.find(name).filter(|(_, field)| field.kind == FieldKind::Text) else {
             return Ok(false);
         };
-        let analyzer = wanted.analyzer_for(self.schema, field)?;
+        let analyzer = self.analyzer_for(field, wanted)?;
         let stretches = self.stretches(analyzer, text, wanted)?;
         Ok(stretches.is_some_and(|stretches| stretches.iter().all(is_gap)))
     }
 
     /// The field is not looked at if an analyzer is named, and there is no fuzziness.
     pub(super) fn in_text(&mut self, field: FieldId, text: String, wanted: &Wanted) -> Result<Query> {
-        let analyzer = wanted.analyzer_for(self.schema, field)?;
+        let analyzer = self.analyzer_for(field, wanted)?;
         let query = self.analyzed(field, analyzer, &text, wanted)?;
+        let query = self.or_at_the_end(query, analyzer, &text, wanted)?;
         // In an older field, a document's shingles join even the words that its analyzer has added. They may be of either kind.
         let Some(other) = analyzer.following_readings() else { return Ok(query) };
         Ok(match self.analyzed(field, other, &text, wanted)? {
             other if other == query || other == wanted.without_words() => query,
             other => Query::Best(vec![query, other], 0.0),
         })
+    }
+
+    /// If the unfinished last shingle of a phrase ends in the gap of a stop word, the end of a document fills that too.
+    /// OpenSearch pads its shingles there, and here the field of the single words stands in.
+    fn or_at_the_end(&mut self, query: Query, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
+        let Query::LoosePhrase(LoosePhrase { field, places, slop: 0, completions: Some(_) }) = &query else {
+            return Ok(query);
+        };
+        let (last, earlier) = places.split_last().expect("a phrase has a word");
+        let ends_in_one_gap = |shingle: &String| shingle.ends_with(' ') && !shingle.ends_with("  ");
+        let is_padded = self.meter.cluster_version >= ClusterVersion::V9
+            && wanted.analyzer.is_none()
+            && matches!(self.schema.field(*field).variety(), Some(Variety::Shingles(_)));
+        if !(is_padded && last.iter().any(ends_in_one_gap)) {
+            return Ok(query);
+        }
+        let words = self.schema.shingle_fields(self.schema.field(*field))[0];
+        let end = self.analyze(|cost| Some(end_of_words(analyzer, text, cost)))?;
+        let text = end.and_then(|end| text.get(..end)).unwrap_or(text);
+        let must = vec![self.in_text(words, text.into(), &Wanted { manner: Manner::Phrase, ..wanted.clone() })?];
+        // There any word would fill an earlier gap.
+        let filter = earlier.iter().filter(|it| !it.is_empty()).map(|it| Query::Synonyms(*field, it.clone())).collect();
+        Ok(Query::Best(vec![query, Query::Bool(Bool { must, filter, ..Bool::default() })], 0.0))
     }
 
     fn analyzed(&mut self, field: FieldId, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
@@ -235,17 +264,17 @@ impl Compiler<'_> {
         self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, purpose, cost))
     }
 
-    /// Whether the last word of a text is a prefix.
+    /// Whether the last word of a text is a prefix. One with a space or a stop after it is finished.
     fn is_unfinished(&self, analyzer: Analyzer, text: &str, stretches: &[Stretch], wanted: &Wanted) -> Result<bool> {
         Ok(wanted.is_prefix
             || wanted.manner == Manner::AsTyped
                 && !stretches.last().is_some_and(is_gap)
-                && self.analyze(|cost| Some(ends_in_a_word(analyzer, text, cost)))? == Some(true))
+                && self.analyze(|cost| Some(end_of_words(analyzer, text, cost)))? == Some(text.len()))
     }
 
     /// In a field that is no text, each word that an analyzer makes is looked for as a whole value.
     fn words_as_values(&mut self, name: &str, text: &str, wanted: &Wanted) -> Result<Query> {
-        let analyzer = analyzer_named(self.schema, wanted.analyzer.as_deref().unwrap_or_default())?;
+        let analyzer = self.analyzer_named(wanted.analyzer.as_deref().unwrap_or_default())?;
         let stretches = self.stretches(analyzer, text, wanted)?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
@@ -309,8 +338,16 @@ impl Compiler<'_> {
     /// With synonyms of several words, each way to read the text is a phrase of its own.
     fn loose_phrase(&mut self, field: FieldId, stretches: &[Stretch], wanted: &Wanted) -> Result<Query> {
         let mut ways: Vec<Vec<Vec<String>>> = vec![Vec::new()];
+        let may_share_positions =
+            wanted.slop > 0 && self.meter.is_at_version_9() && stretches.iter().any(has_several_words);
         for stretch in stretches {
-            if has_several_words(stretch) {
+            // At one place, a word that recurs would keep its synonyms off that other word's position too.
+            let recurs = |word: &String| {
+                stretches.iter().filter(|it| it.iter().flatten().flatten().any(|it| it == word)).count() > 1
+            };
+            if has_several_words(stretch)
+                || may_share_positions && stretch.len() > 1 && stretch.iter().flatten().flatten().any(recurs)
+            {
                 let words: usize = ways.iter().flatten().map(Vec::len).sum();
                 self.add_clauses((words + ways.len()) * (stretch.len() - 1))?;
                 let longer = |way: &Vec<Vec<String>>| {
@@ -330,7 +367,8 @@ impl Compiler<'_> {
                 )));
             }
         }
-        let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions);
+        let most = if self.meter.cluster_version < ClusterVersion::V9 { MAX_CLAUSES } else { usize::MAX };
+        let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions.min(most));
         // Clients give a huge number to mean all, and few prefixes have so many words.
         self.add_expansions(ways.len() * completions.unwrap_or(0).min(MAX_CLAUSES))?;
         let phrase = |mut places: Vec<Vec<String>>| {
@@ -469,15 +507,10 @@ pub fn no_phrase_in(name: &str) -> Failure {
     Failure::misfit(format!("a phrase needs a text, and [{name}] is not one"))
 }
 
-/// A word with a space or a stop after it is finished.
-fn ends_in_a_word(analyzer: Analyzer, text: &str, cost: &CostMeter) -> bool {
+fn end_of_words(analyzer: Analyzer, text: &str, cost: &CostMeter) -> usize {
     let mut end = 0;
     analyzer.tokens_within(text, cost, |token| end = end.max(token.span.end));
-    end == text.len()
-}
-
-fn analyzer_named<'a>(schema: &'a Schema, name: &str) -> Result<Analyzer<'a>> {
-    Analyzer::named(schema, name).ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))
+    end
 }
 
 fn is_gap(stretch: &Stretch) -> bool {

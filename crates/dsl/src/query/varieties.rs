@@ -3,6 +3,7 @@ use super::{Compiler, boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::lookups::{LookedUp, Lookup, Lookups};
+use epochal_compat::ClusterVersion;
 use epochal_model::{
     BoostMode, Feature, Field, FieldId, FieldOption, Function, FunctionScore, Query, Rise, Variety, WeightedFunction,
     feature,
@@ -115,7 +116,7 @@ impl Compiler<'_> {
         find: impl Fn(&mut Self, FieldId, &str, bool) -> Result<Query>,
     ) -> Result<Query> {
         let fields = self.schema.shingle_fields(self.schema.field(field));
-        if fields.is_empty() {
+        if fields.is_empty() || self.meter.cluster_version < ClusterVersion::V9 {
             return find(self, field, prefix, false);
         }
         self.meter.spend(2 * fields.len() * super::COPIES_OF_A_KEYWORD * prefix.len())?;
@@ -179,7 +180,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn require_version_8(&self, what: &str) -> Result<()> {
-        match self.meter.cluster_version < epochal_compat::ClusterVersion::V8 {
+        match self.meter.cluster_version < ClusterVersion::V8 {
             true => {
                 Err(Failure::illegal(format!("[{what}] needs cluster version 8: finish the cluster's upgrade first")))
             }

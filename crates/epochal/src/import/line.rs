@@ -141,6 +141,10 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>, may_be_action: bool) -> R
         None if outer.contains_key("_id") => without_id(line)?.into(),
         _ => wrapped.unwrap_or(line).into(),
     };
+    if matches!(reading, Reading::Import(_)) && version.is_some() {
+        // The cluster could take it for one of a backup, and let it pass.
+        epochal_source::check_doc_count(wrapped.unwrap_or(line), None).map_err(|error| error.reason)?;
+    }
     Ok(Line::Document { action, source })
 }
 

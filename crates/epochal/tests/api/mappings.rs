@@ -686,14 +686,14 @@ fn an_object_is_left_out_like_any_other_malformed_value() {
 fn a_doc_count_is_not_mapped_as_a_plain_number_but_stored_ones_stay_editable() {
     let mut server = Server::start_at(epochal_compat::ClusterVersion::V8);
     server.client().put("/old/_doc/1", json!({"_doc_count": 5})).ok();
+    server.client().put("/loose", json!({"mappings": {"dynamic": false}})).ok();
+    server.client().put("/loose/_doc/1", json!({"_doc_count": 5})).ok();
     server.upgrade();
     let client = server.client();
     refused(client.put("/new/_doc/1", json!({"_doc_count": 5})), 400, "mapper_parsing_exception", "[_doc_count]");
     client.put("/new/_doc/1", json!({"part": {"_doc_count": 5}})).ok();
     client.post("/new/_update/1", json!({"script": "ctx._source._doc_count = 5"})).expect(400);
 
-    client.put("/loose", json!({"mappings": {"dynamic": false}})).ok();
-    client.put("/loose/_doc/1", json!({"_doc_count": 5})).ok();
     client.put("/loose/_mapping", json!({"dynamic": true})).ok();
     for index in ["old", "loose"] {
         client.post(&format!("/{index}/_update/1"), json!({"doc": {"price": 7}})).ok();

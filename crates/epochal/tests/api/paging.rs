@@ -303,3 +303,49 @@ fn the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_then_go_by_the
         assert_each_once(&seen, 200, &json!("afterwards"));
     }
 }
+
+#[test]
+fn a_slice_is_refused_if_the_earlier_ones_of_its_export_may_have_ended_before_the_upgrade() {
+    let mut server = Server::start_at(ClusterVersion::V8);
+    load(&server.client(), json!({}), (0..50).map(|_| json!({"price": 0})));
+    server.upgrade();
+    let open = |server: &Server, index: &str, id: usize| {
+        server.client().post(
+            &format!("/{index}/_search?scroll=5m&timeout=30s"),
+            json!({"slice": {"id": id, "max": 2}, "size": 50}),
+        )
+    };
+    server.client().put("/new/_doc/1", json!({})).ok();
+    open(&server, "new", 1).ok();
+    refused(open(&server, "shop", 1), 400, "illegal_argument_exception", "with slice 0");
+    let first = open(&server, "shop", 0).ok();
+    server.client().delete("/_search/point_in_time/_all").ok();
+    server.restart();
+    assert_each_once(&[hits(&first), hits(&open(&server, "shop", 1).ok())].concat(), 50, &json!("begun again"));
+}
+
+#[test]
+fn the_timeout_in_a_scrolls_body_holds_for_every_page() {
+    let server = Server::start();
+    let client = server.client();
+    load(&client, json!({}), (0..3).map(|_| json!({})));
+    let first = client.post("/shop/_search?scroll=5m&timeout=30s", json!({"size": 1, "timeout": "1nanos"})).ok();
+    let next = json!({"scroll_id": first["_scroll_id"]});
+    assert!([429, 503].contains(&client.post("/_search/scroll", next.clone()).status));
+    client.post("/_search/scroll?timeout=30s", next).ok();
+}
+
+#[test]
+fn a_scroll_is_closed_if_the_filter_path_of_its_first_page_is_refused() {
+    let cluster = crate::harness::Cluster::start_with(&["--memory", "1G"]);
+    let client = cluster.client(0);
+    client.put("/shop?timeout=60s", json!({"mappings": {"dynamic": false}})).ok();
+    let wide = format!(r#"{{"a":[{}0]}}"#, "0,".repeat(2_000_000));
+    client.send("PUT", "/shop/_doc/1?timeout=60s", wide).ok();
+    let open = |path| client.get(&format!("/shop/_search?scroll=1h&timeout=60s&filter_path={path}"));
+    let pins = || client.get("/_search/point_in_time/_all").ok()["pits"].as_array().unwrap().len();
+    let kept = open("_scroll_id").ok();
+    refused(open("hits.hits._source.a.b"), 400, "illegal_argument_exception", "--memory");
+    crate::harness::wait_until("the refused scroll is closed", || pins() == 1);
+    client.post("/_search/scroll", json!({"scroll_id": kept["_scroll_id"]})).ok();
+}

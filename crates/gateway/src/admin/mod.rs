@@ -5,7 +5,7 @@ mod orders;
 mod pins;
 
 pub(crate) use pins::MAX_REFUSED_OPENINGS;
-pub use pins::PinPurpose;
+pub use pins::{PinPurpose, UntoldPin};
 
 use crate::write::patience::{Patience, too_late};
 use crate::{Gateway, Shared, deadline, no_majority, proposal_deadline};

@@ -24,6 +24,24 @@ pub struct PinPurpose {
     pub chooses_writes: bool,
 }
 
+/// A pin whose id its client has not been sent. It is closed if this is dropped.
+pub struct UntoldPin(Option<(Gateway, Pin)>);
+
+impl UntoldPin {
+    /// Leaves it open.
+    pub fn hand_out(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for UntoldPin {
+    fn drop(&mut self) {
+        if let Some((gateway, pin)) = &self.0 {
+            drop(gateway.begin_to_close(*pin));
+        }
+    }
+}
+
 impl Gateway {
     /// Pins a fresh epoch for searches of an index, and with it what `now` means to them.
     pub async fn open_pin(
@@ -130,18 +148,15 @@ impl Gateway {
     /// Does work that comes before a client learns of its new pin. If the request is dropped meanwhile, as it is when
     /// the client hangs up, the pin is closed, since nobody has its id.
     pub async fn before_handing_out<T>(&self, pin: Pin, work: impl Future<Output = T>) -> T {
-        struct Untold<'a>(&'a Gateway, Pin);
-
-        impl Drop for Untold<'_> {
-            fn drop(&mut self) {
-                drop(self.0.begin_to_close(self.1));
-            }
-        }
-
-        let untold = Untold(self, pin);
+        let untold = self.untold(pin);
         let outcome = work.await;
-        std::mem::forget(untold);
+        untold.hand_out();
         outcome
+    }
+
+    /// Guards a new pin in the same way for as long as this is kept.
+    pub fn untold(&self, pin: Pin) -> UntoldPin {
+        UntoldPin(Some((self.clone(), pin)))
     }
 
     /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.

@@ -94,7 +94,7 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.cluster_version() >= ClusterVersion::V8
     }
 
-    fn has_patterns_in_records(&self) -> bool {
+    fn is_at_version_9(&self) -> bool {
         self.reader.cluster_version() >= ClusterVersion::V9
     }
 

@@ -6,7 +6,7 @@ use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_SOURCE_BYTES};
 use epochal_model::{Action, Change, Epoch, Error, ErrorKind, ExternalVersion, ScriptedUpdate, Update, Written};
 use epochal_script::{Context, Edit as ScriptEdit};
-use epochal_source::merge_metered;
+use epochal_source::{check_doc_count, merge_metered};
 use std::borrow::Cow;
 
 pub(super) enum Effect<'a> {
@@ -23,6 +23,8 @@ pub(super) struct Rules<'a> {
     pub version: ClusterVersion,
     /// A copy may be about to replace the documents from before this epoch.
     pub copy_began: Option<Epoch>,
+    /// Whether a restore or a copy may be loading the index.
+    pub may_be_filled: bool,
     pub run: RunScript<'a>,
 }
 
@@ -30,7 +32,26 @@ pub(super) fn decide<'a>(
     item: &ItemRef<'a>,
     old: Option<&Version>,
     deletion: Option<Stamp>,
-    Rules { version: rules, copy_began, run }: Rules,
+    rules: Rules,
+    meter: &CostMeter,
+) -> Result<Effect<'a>, Error> {
+    let effect = effect_of(item, old, deletion, rules, meter)?;
+    // Whatever a cluster holds, a restore takes. It gives each document its version.
+    let is_restored = rules.may_be_filled && item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
+    if let Effect::Store(source) = &effect
+        && rules.version >= ClusterVersion::V9
+        && !(is_restored || mirrors(item))
+    {
+        check_doc_count(source, old.and_then(|old| old.source.as_deref()))?;
+    }
+    Ok(effect)
+}
+
+fn effect_of<'a>(
+    item: &ItemRef<'a>,
+    old: Option<&Version>,
+    deletion: Option<Stamp>,
+    Rules { version: rules, copy_began, run, .. }: Rules,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
     let id = item.id;

@@ -278,6 +278,7 @@ impl<'a> Edit<'a> {
                 let rules = Rules {
                     version: self.head.cluster_version.0,
                     copy_began: filling.and_then(|filling| filling.replaces_before),
+                    may_be_filled: filling.is_some(),
                     run: &|update, context| scripted::run(update, context, is_guarded, self.index, self.head, meter),
                 };
                 guarded(|| decide(item, old.as_ref(), deletion, rules, meter))?

@@ -43,6 +43,7 @@ pub fn foresee(
     let rules = Rules {
         version,
         copy_began,
+        may_be_filled: true,
         run: &|update, context| run_update(version, update, Context { index: &index.name, ..context }, meter),
     };
     let source = match guarded(|| decide(&item, met.as_ref(), deletion, rules, meter)).ok()? {

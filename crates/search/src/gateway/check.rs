@@ -78,7 +78,7 @@ impl Check {
         };
         Ok(Check {
             field: id,
-            test: Test::Phrase(Phrase::new(stretches, slop, weight)),
+            test: Test::Phrase(Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight)),
             candidates: without_positions(crate::phrase::with_words(id, stretches)),
             upper_bound: without_positions(phrase::upper_bound(id, stretches, slop, weight)),
         })

@@ -374,7 +374,7 @@ impl Compiler<'_> {
         boost: Option<f32>,
         depth: usize,
     ) -> Result<(Condition, Score), Error> {
-        let &WeighedPhrase { field: id, ref stretches, slop, weight } = phrase;
+        let &WeighedPhrase { field: id, ref stretches, slop, weight, .. } = phrase;
         if self.index.schema.nested_around(&field(self.index, id)?.path).is_some() {
             return Err(ErrorKind::IllegalArgument.because("a phrase in nested objects needs a nested query"));
         }

@@ -71,8 +71,8 @@ pub trait Groups: Sized + Sync {
         true
     }
 
-    /// Whether the groups can match a pattern in the record of a nested object, as they can from cluster version 9.
-    fn has_patterns_in_records(&self) -> bool {
+    /// Whether the epoch is of that cluster version. Otherwise older nodes may search it too, and all must give the same answers.
+    fn is_at_version_9(&self) -> bool {
         true
     }
 

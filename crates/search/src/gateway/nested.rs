@@ -42,7 +42,8 @@ impl<G: Groups> Searcher<'_, G> {
             _ => return Ok(None),
         };
         let weight = self.weigh_phrase(field, &stretches).await?;
-        let phrase = weight.map(|weight| WeighedPhrase { field, stretches, slop, weight });
+        let shares_positions = self.shares_positions(slop);
+        let phrase = weight.map(|weight| WeighedPhrase { field, stretches, slop, shares_positions, weight });
         Ok(Some(phrase.map_or(Query::None, |phrase| Query::WeighedPhrase(phrase.into()))))
     }
 

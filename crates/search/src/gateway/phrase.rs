@@ -4,7 +4,7 @@ use super::Groups;
 use super::check::{COMPARISONS_BETWEEN_PAUSES, COMPARISONS_FOR_A_BYTE, Texts, Yielder};
 use crate::phrase::{occurrences, with_words};
 use crate::score::Bm25;
-use crate::slop::windows;
+use crate::slop::{FilledPlace, filled_places, windows};
 use epochal_model::{Account, Bool, Error, FieldId, PhraseBound, Query, Reading, Stretch, Weight, length};
 use foldhash::HashMap;
 use std::ops::Range;
@@ -46,6 +46,7 @@ pub struct Phrase {
     numbers: HashMap<String, u32>,
     stretches: Vec<Vec<Vec<Word>>>,
     slop: u32,
+    filled: Vec<FilledPlace>,
     weight: Weight,
     /// The most that it takes to tell whether an occurrence begins at some word.
     comparisons: usize,
@@ -53,7 +54,7 @@ pub struct Phrase {
 
 impl Phrase {
     /// With a `slop`, every reading must be one word or a gap.
-    pub fn new(stretches: &[Stretch], slop: u32, weight: Weight) -> Phrase {
+    pub fn new(stretches: &[Stretch], slop: u32, shares_positions: bool, weight: Weight) -> Phrase {
         let words = stretches.iter().flatten().flatten().flatten();
         let numbers: HashMap<String, u32> = words.cloned().zip(0..).collect();
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_deref().map(|it| numbers[it])).collect();
@@ -66,8 +67,9 @@ impl Phrase {
             comparisons += places * lengths().sum::<usize>();
             places += lengths().max().unwrap_or(0) - lengths().min().unwrap_or(0);
         }
+        let filled = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions);
         let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
-        Phrase { numbers, stretches, slop, weight, comparisons: comparisons.max(1) }
+        Phrase { numbers, stretches, slop, filled, weight, comparisons: comparisons.max(1) }
     }
 
     /// Its score in a document, if it is there.
@@ -133,19 +135,17 @@ impl Phrase {
         yielder: &mut Yielder<'_, impl Groups>,
     ) -> Result<f32, Error> {
         let mut fills = HashMap::<u32, u64>::default();
-        let mut places = Vec::new();
         for (place, stretch) in self.stretches.iter().enumerate().filter(|(_, stretch)| stretch[0][0].is_some()) {
             stretch.iter().flatten().flatten().for_each(|&word| *fills.entry(word).or_default() |= 1 << place);
-            places.push(place);
         }
         let start = text.start;
         let [first, beyond] =
             [start, text.end].map(|end| words.others.partition_point(|&(position, _)| position < end));
         let mut text: Vec<u64> = words.first[text].iter().map(|word| word.map_or(0, |word| fills[&word])).collect();
         words.others[first..beyond].iter().for_each(|(position, word)| text[position - start] |= fills[word]);
-        yielder.spend(self.comparisons + places.len() * text.len()).await?;
+        yielder.spend(self.comparisons + self.filled.len() * text.len()).await?;
         let mut frequency = 0.0;
-        for window in windows(&text, places.into_iter()) {
+        for window in windows(&text, &self.filled) {
             yielder.spend(self.stretches.len().pow(2)).await?;
             if window.moves <= slop {
                 frequency += 1.0 / (1.0 + window.moves as f32);

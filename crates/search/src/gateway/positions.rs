@@ -6,6 +6,7 @@ use super::rewrite::Setting;
 use super::{Groups, Searcher};
 use crate::place::Place;
 use crate::step::{Reply, Request, unexpected};
+use epochal_compat::Since;
 use epochal_model::{Error, FieldId, Query, Stretch, Term, WeighedPhrase};
 use futures::future::{try_join, try_join_all};
 use std::collections::BTreeSet;
@@ -28,7 +29,9 @@ impl<G: Groups> Searcher<'_, G> {
         if !some {
             return self.check_or_defer(query, setting).await;
         }
-        let by_positions = Query::WeighedPhrase(WeighedPhrase { field: id, stretches, slop, weight }.into());
+        let shares_positions = self.shares_positions(slop);
+        let by_positions =
+            Query::WeighedPhrase(WeighedPhrase { field: id, stretches, slop, shares_positions, weight }.into());
         if all {
             return Ok(by_positions);
         }
@@ -40,6 +43,11 @@ impl<G: Groups> Searcher<'_, G> {
         };
         // No version is in both. If the query is rewritten again, one that is found twice still scores once.
         Ok(Query::Best(vec![by_positions, by_reading], 0.0))
+    }
+
+    /// See [`WeighedPhrase::shares_positions`].
+    pub(super) fn shares_positions(&self, slop: u32) -> Since<9, bool> {
+        Since(slop > 0 && self.groups.is_at_version_9())
     }
 
     /// Whether some of a phrase's matches may have positions, and whether all do. Each has a row in the group of a word.

@@ -88,8 +88,8 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.has_covering_lists()
     }
 
-    fn has_patterns_in_records(&self) -> bool {
-        self.groups.has_patterns_in_records()
+    fn is_at_version_9(&self) -> bool {
+        self.groups.is_at_version_9()
     }
 
     fn hides_documents(&self) -> bool {

@@ -182,9 +182,13 @@ impl Scorer<'_, '_> {
             Score::Pooled(terms) => {
                 let Some(first) = terms.first() else { return Values::Same(0.0) };
                 let sums = terms.iter().fold(Values::Same(0), |sums, term| {
-                    sums.zip(candidates.frequencies_of(term.list), |sum: u32, it| sum.saturating_add(highest(term, it)))
+                    let most = if term.similarity.0.ignores_repeats.0 { 1 } else { u32::MAX };
+                    sums.zip(candidates.frequencies_of(term.list), |sum: u32, it| {
+                        sum.saturating_add(highest(term, it).min(most))
+                    })
                 });
-                sums.zip(self.norms(first), |frequency, norm| first.score(frequency, norm).into())
+                let all = Bm25 { similarity: epochal_compat::Since(first.similarity.0.with_repeats()), ..*first };
+                sums.zip(self.norms(first), |frequency, norm| all.score(frequency, norm).into())
             }
             Score::Best(parts, others) => {
                 let take = |(highest, sum): (f64, f64), part: f64| (part.max(highest), sum + part);

@@ -259,6 +259,16 @@ impl Cluster {
     }
 
     fn source(&self, fields: &Fields) -> Vec<u8> {
+        let schema = &self.index.schema;
+        let mut document = self.object(fields, "");
+        if let Some(path) = schema.nested.first() {
+            let objects = fields.chunks(schema.fields.len()).skip(1);
+            document.insert(path.clone(), objects.map(|it| self.object(it, &format!("{path}."))).collect());
+        }
+        serde_json::to_vec(&document).unwrap()
+    }
+
+    fn object(&self, fields: &[Vec<Value>], prefix: &str) -> serde_json::Map<String, serde_json::Value> {
         let mut object = serde_json::Map::new();
         for (field, values) in self.index.schema.fields.iter().zip(fields).filter(|(_, values)| !values.is_empty()) {
             let values = values.iter().map(|value| match value {
@@ -269,9 +279,9 @@ impl Cluster {
                 FieldKind::Text => values.map(|word| format!("{} ", word.as_str().unwrap())).collect::<String>().into(),
                 _ => values.collect(),
             };
-            object.insert(field.path.clone(), value);
+            object.insert(field.path[prefix.len()..].into(), value);
         }
-        serde_json::to_vec(&object).unwrap()
+        object
     }
 }
 

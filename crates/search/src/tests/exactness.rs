@@ -2,6 +2,7 @@
 //! That holds whether the estimates are missing, of another epoch or plain wrong, and however terms are split.
 
 use super::cluster::{Cluster, Traffic};
+use super::naive::Fields;
 use super::random::{Random, field};
 use crate::Limits;
 use crate::step::Step;
@@ -13,24 +14,28 @@ use epochal_platform::sim::World;
 
 /// Starts a cluster of random shape.
 pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
-    cluster_with_memtables(world, random, &[20_000, 300_000, 1 << 30]).await
+    cluster_of(world, random.schema.clone(), random, &[20_000, 300_000, 1 << 30]).await
 }
 
-/// The same, with one of some sizes of memtable.
-pub async fn cluster_with_memtables(world: &World, random: &mut Random, bytes: &[usize]) -> Cluster {
+/// The same, with any schema and one of some sizes of memtable.
+pub async fn cluster_of(world: &World, schema: Schema, random: &mut Random, bytes: &[usize]) -> Cluster {
     // This makes lists of a few postings long enough for planes and codes.
     world.shrink_limits(random.pick(&[1, 8, 1000, 1000]));
     let groups = random.rng.u16(1..=5);
     let shards = random.pick(&[2, 16, 240]);
-    Cluster::start(world, random.schema.clone(), groups, shards, random.pick(bytes)).await
+    Cluster::start(world, schema, groups, shards, random.pick(bytes)).await
 }
 
 /// Applies an epoch of up to so many writes.
 pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
+    edit_with(Random::document, cluster, random, most).await;
+}
+
+pub async fn edit_with(document: fn(&mut Random) -> Fields, cluster: &mut Cluster, random: &mut Random, most: usize) {
     cluster.vary_lists();
     let count = random.rng.usize(..=most);
     let writes: Vec<_> =
-        (0..count).map(|_| (random.id(), (random.rng.usize(..8) > 0).then(|| random.document()))).collect();
+        (0..count).map(|_| (random.id(), (random.rng.usize(..8) > 0).then(|| document(random)))).collect();
     cluster.write(writes, random.rng.usize(..5) == 0).await;
 }
 

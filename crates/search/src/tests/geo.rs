@@ -13,19 +13,19 @@ const PLACE: FieldId = FieldId(1);
 const MODES: [DistanceMode; 4] = [DistanceMode::Min, DistanceMode::Max, DistanceMode::Average, DistanceMode::Sum];
 
 /// Around a town, a pole or the date line, or anywhere.
-fn point(random: &mut Random) -> GeoPoint {
+pub fn point(random: &mut Random) -> GeoPoint {
     let (lat, lon, spread): (f64, f64, f64) =
         random.pick(&[(53.8, -1.5, 0.1), (53.8, -1.5, 0.0), (90.0, 0.0, 2.0), (0.0, 180.0, 2.0), (0.0, 0.0, 360.0)]);
     let mut near = |degrees: f64| degrees + spread * (random.rng.f64() - 0.5);
     GeoPoint { lat: near(lat).clamp(-90.0, 90.0), lon: (near(lon) + 180.0).rem_euclid(360.0) - 180.0 }
 }
 
-fn search(random: &mut Random) -> Search {
-    let word = random.pick(&[Query::Term(TEXT, "oak".into()), Query::All]);
+/// A query that may have got an area or a decay, and a key that may be a distance.
+pub fn with_places(random: &mut Random, word: Query, field: FieldId) -> (Query, SortKey) {
     let metres = random.pick(&[0.01, 3e3, 1e5, 3e7]);
     let origin = point(random);
     let area = if random.rng.bool() { Area::Circle(origin, metres) } else { Area::Box(origin, point(random)) };
-    let within = vec![Query::Within(PLACE, area)];
+    let within = vec![Query::Within(field, area)];
     let mode = random.pick(&MODES);
     let query = match random.rng.usize(..4) {
         0 => word,
@@ -35,19 +35,25 @@ fn search(random: &mut Random) -> Search {
             let origin = Origin::Point(origin);
             let decay = Decay { curve: Curve::Exponential, origin, offset: 0.0, scale: metres, decay: 0.5, mode };
             let functions =
-                vec![WeightedFunction { filter: Query::All, function: Function::Decay(PLACE, decay), weight: 1.0 }];
+                vec![WeightedFunction { filter: Query::All, function: Function::Decay(field, decay), weight: 1.0 }];
             FunctionScore { functions, ..FunctionScore::of(word) }.into()
         }
     };
     let key = match random.rng.bool() {
         true => SortKey::new(SortBy::Score, true),
         false => SortKey {
-            by: SortBy::Distance(DistanceSort { field: PLACE, origin, mode, unit: random.pick(&[1.0, 1000.0]) }),
+            by: SortBy::Distance(DistanceSort { field, origin, mode, unit: random.pick(&[1.0, 1000.0]) }),
             descending: random.rng.usize(..4) == 0,
             missing_first: random.rng.usize(..4) == 0,
             stand_in: Default::default(),
         },
     };
+    (query, key)
+}
+
+fn search(random: &mut Random) -> Search {
+    let word = random.pick(&[Query::Term(TEXT, "oak".into()), Query::All]);
+    let (query, key) = with_places(random, word, PLACE);
     let count_up_to = random.pick(&[0, 30, u64::MAX]);
     Search { query, sort: vec![key], after: None, from: 0, size: 10, count_up_to, aggregations: Vec::new() }
 }

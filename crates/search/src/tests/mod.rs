@@ -10,6 +10,7 @@ mod filter_cache;
 mod geo;
 mod marks;
 mod naive;
+mod offers;
 mod random;
 mod robustness;
 mod scripts;

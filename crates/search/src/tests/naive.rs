@@ -4,16 +4,16 @@ use super::scripts;
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, BoostMode, Bucket, BucketOrder, Curve, DistanceMode, FieldId, FieldKind,
     Formula, Found, Function, FunctionScore, Fuzzy, GeoPoint, Hit, LoosePhrase, Modifier, Origin, Query, Reading,
-    Schema, ScoreMode, Search, Seq, Similarity, Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation,
-    TermsResult, Total, Value, WeightedFunction, length, number,
+    Reduction, Schema, ScoreMode, Search, Seq, Similarity, Slot, SortBy, SortMode, Stats, Stretch, Symbol,
+    TermsAggregation, TermsResult, Total, Value, WeightedFunction, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-/// A document's values, by field. Those of a text field are its words.
+/// A document's values, by field, and then likewise those of each of its nested objects. Those of a text field are its words.
 pub type Fields = Vec<Vec<Value>>;
 
 /// The live documents, by id.
@@ -46,7 +46,12 @@ pub fn search(schema: &Schema, collection: &Collection, seq_nos: &BTreeMap<Seq, 
             SortBy::Field(field, SortMode::Min) => fields[usize::from(field.0)].iter().min().cloned(),
             SortBy::Field(field, SortMode::Max) => fields[usize::from(field.0)].iter().max().cloned(),
             SortBy::Script(ref script) => Some(Value::Number(number::from_f64(run(script, fields, 0.0)))),
-            SortBy::Objects(_) => unreachable!("these documents have no nested objects"),
+            SortBy::Objects(ref sort) => {
+                let chosen =
+                    naive.objects(fields).filter(|it| naive.score(&sort.levels[0].filter, 1.0, id, it).is_some());
+                let values = chosen.flat_map(|object| &object[usize::from(sort.field.0)]);
+                if sort.reduction == Reduction::Min { values.min() } else { values.max() }.cloned()
+            }
         });
         Hit { seq, slot: Slot::of(id), sort: values.collect() }
     };
@@ -90,7 +95,7 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
         }
         Aggregation::Numbers(field, arithmetic) => (*field, arithmetic),
         Aggregation::Tree(_) => unreachable!("each bucket is a search of its own"),
-        Aggregation::Objects(..) => unreachable!("these documents have no nested objects"),
+        Aggregation::Objects(..) => unreachable!("no random search has one"),
     };
     let documents: Vec<Vec<i64>> = matches.map(|fields| numbers_of(fields, field)).collect();
     let all = || documents.iter().flatten().copied();
@@ -128,7 +133,7 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
     }
 }
 
-fn numbers_of(fields: &Fields, field: FieldId) -> Vec<i64> {
+fn numbers_of(fields: &[Vec<Value>], field: FieldId) -> Vec<i64> {
     let number = |value: &Value| if let Value::Number(number) = value { Some(*number) } else { None };
     fields[usize::from(field.0)].iter().filter_map(number).collect()
 }
@@ -176,8 +181,18 @@ impl<'a> Naive<'a> {
         self.seq_nos.get(&seq).copied().unwrap_or(seq)
     }
 
+    fn objects<'f>(&self, fields: &'f [Vec<Value>]) -> impl Iterator<Item = &'f [Vec<Value>]> + use<'f> {
+        fields.chunks(self.schema.fields.len()).skip(1)
+    }
+
+    /// A field's values in each document, and in each nested object.
+    fn column(&self, field: FieldId) -> impl Iterator<Item = &'a Vec<Value>> + use<'a> {
+        let width = self.schema.fields.len();
+        self.collection.values().flat_map(move |(_, fields)| fields.iter().skip(field.0.into()).step_by(width))
+    }
+
     /// `None` if the document does not match.
-    fn score(&self, query: &'a Query, boost: f32, id: &String, fields: &Fields) -> Option<f64> {
+    fn score(&self, query: &'a Query, boost: f32, id: &String, fields: &[Vec<Value>]) -> Option<f64> {
         let values = |field: &FieldId| fields[usize::from(field.0)].iter();
         let words =
             |field| values(field).filter_map(|value| if let Value::Keyword(it) = value { Some(it) } else { None });
@@ -217,9 +232,9 @@ impl<'a> Naive<'a> {
                 return Some(score).filter(|&score| scored.min_score.is_none_or(|min| score as f32 >= min));
             }
             Query::Synonyms(field, wanted) => {
-                let frequency = words(field).filter(|word| wanted.contains(word)).count();
+                let times = |word| self.counted(*field, words(field).filter(|other| *other == word).count() as f32);
                 let commonest = self.commonest(*field, wanted.iter().map(String::as_str))?;
-                return self.bm25(*field, commonest, boost, frequency, fields).map(f64::from);
+                return self.formula(*field, commonest, boost, wanted.iter().map(times).sum(), fields).map(f64::from);
             }
             Query::Fuzzy(fuzzy) => {
                 let spellings = self.spellings(fuzzy);
@@ -247,6 +262,7 @@ impl<'a> Naive<'a> {
                 return self.bm25(*field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost));
             }
             Query::Wildcard(wildcard) => words(&wildcard.field).any(|word| fits(word.as_bytes(), &wildcard.symbols)),
+            Query::LoosePhrase(loose) if loose.slop > 0 => return self.sloppy_phrase(loose, boost, fields),
             Query::LoosePhrase(loose) => return self.loose_phrase(loose, boost, fields),
             Query::Blended(wanted, others) => {
                 let counts: Vec<[f64; 3]> = wanted.iter().map(|(field, word, _)| self.counts(*field, word)).collect();
@@ -277,7 +293,18 @@ impl<'a> Naive<'a> {
                 unreachable!("only the engine makes these")
             }
             Query::Script(script) => run(script, fields, 0.0) == 1.0,
-            Query::Nested(_) => unreachable!("these documents have no nested objects"),
+            Query::Nested(nested) => {
+                let scores = || self.objects(fields).filter_map(|object| self.score(&nested.query, 1.0, id, object));
+                let sum = scores().reduce(|sum, score| sum + score)?;
+                let score = match nested.score_mode {
+                    None => 0.0,
+                    Some(Reduction::Min) => scores().reduce(f64::min)?,
+                    Some(Reduction::Max) => scores().reduce(f64::max)?,
+                    Some(Reduction::Sum) => sum,
+                    Some(Reduction::Mean) => sum / scores().count() as f64,
+                };
+                return Some(score * f64::from(boost));
+            }
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
                 // A boost does not reach a clause that is not scored, where it could decide a `min_score`.
@@ -310,11 +337,33 @@ impl<'a> Naive<'a> {
         (holders > 0.0).then_some([rarity, (total / documents) as f32])
     }
 
-    /// Without a slop. That is held to OpenSearch's recorded answers, since only Lucene's own steps define its score.
-    fn loose_phrase(&self, loose: &'a LoosePhrase, boost: f32, fields: &Fields) -> Option<f64> {
+    /// One whose words all differ. Only Lucene's own steps define its score, so these are they.
+    fn sloppy_phrase(&self, loose: &'a LoosePhrase, boost: f32, fields: &[Vec<Value>]) -> Option<f64> {
+        let (field, text) = (loose.field, &fields[usize::from(loose.field.0)]);
+        // For each word, where the phrase would begin by each of its occurrences.
+        let origins = |(place, words): (i64, &Vec<String>)| {
+            let own = (0..).zip(text).filter(|(_, value)| matches!(value, Value::Keyword(it) if words.contains(it)));
+            VecDeque::from_iter(own.map(|(at, _): (i64, _)| at - place))
+        };
+        let mut queues = Vec::from_iter((0..).zip(&loose.places).map(origins));
+        let mut frequency = 0.0;
+        while let Some(mut fronts) = queues.iter().map(|it| it.front().copied()).collect::<Option<Vec<_>>>() {
+            let hindmost = queues.iter_mut().min_by_key(|it| it[0])?;
+            fronts.sort_unstable();
+            let nearest = hindmost.drain(..hindmost.partition_point(|&it| it <= fronts[1])).next_back()?;
+            let moves = fronts.last()? - nearest;
+            frequency += if moves <= loose.slop.into() { 1.0 / (1.0 + moves as f32) } else { 0.0 };
+        }
+        let each = Vec::from_iter(loose.places.iter().flatten().filter_map(|word| self.statistics(field, word)));
+        let score = self.formula(field, self.together(field, &each)?, 1.0, self.counted(field, frequency), fields)?;
+        Some(f64::from(score * boost))
+    }
+
+    /// One with a prefix, and without a slop.
+    fn loose_phrase(&self, loose: &'a LoosePhrase, boost: f32, fields: &[Vec<Value>]) -> Option<f64> {
         let LoosePhrase { field, ref places, slop: 0, completions: Some(max) } = *loose else { unreachable!() };
         let word = |value: &'a Value| if let Value::Keyword(word) = value { Some(word.as_str()) } else { None };
-        let all = self.collection.values().flat_map(|(_, fields)| &fields[usize::from(field.0)]);
+        let all = self.column(field).flatten();
         let mut dictionaries = self.dictionaries.borrow_mut();
         let dictionary = dictionaries.entry(field).or_insert_with(|| all.filter_map(word).collect());
         let mut places: Vec<Vec<&str>> =
@@ -339,7 +388,7 @@ impl<'a> Naive<'a> {
             let mut documents = 0.0;
             let mut holders = 0.0;
             let mut total = 0.0;
-            for values in self.collection.values().map(|(_, fields)| &fields[usize::from(field.0)]) {
+            for values in self.column(field) {
                 documents += f64::from(!values.is_empty());
                 holders += f64::from(values.iter().any(|value| matches!(value, Value::Keyword(it) if it == word)));
                 total += if is_text { values.len() } else { BTreeSet::from_iter(values).len() } as f64;
@@ -366,7 +415,7 @@ impl<'a> Naive<'a> {
         if let Some((_, spellings)) = known.iter().find(|(other, _)| *other == fuzzy) {
             return spellings.clone();
         }
-        let all = self.collection.values().flat_map(|(_, fields)| &fields[usize::from(fuzzy.field.0)]);
+        let all = self.column(fuzzy.field).flatten();
         let (fixed, rest) = fuzzy.word.split_at(fuzzy.fixed);
         let with_likeness = |value: &'a Value| {
             let Value::Keyword(word) = value else { return None };
@@ -381,23 +430,38 @@ impl<'a> Naive<'a> {
         spellings
     }
 
-    /// With Lucene's own roundings, so that the engine's scores can be compared exactly. `None` at no frequency.
+    fn counted(&self, field: FieldId, frequency: f32) -> f32 {
+        if self.similarities[usize::from(field.0)].ignores_repeats.0 { frequency.min(1.0) } else { frequency }
+    }
+
     fn bm25(
+        &self,
+        field: FieldId,
+        weight: [f32; 2],
+        boost: f32,
+        frequency: usize,
+        fields: &[Vec<Value>],
+    ) -> Option<f32> {
+        self.formula(field, weight, boost, self.counted(field, frequency as f32), fields)
+    }
+
+    /// With Lucene's own roundings, so that the engine's scores can be compared exactly. `None` at no frequency.
+    fn formula(
         &self,
         field: FieldId,
         [rarity, mean]: [f32; 2],
         boost: f32,
-        frequency: usize,
-        fields: &Fields,
+        frequency: f32,
+        fields: &[Vec<Value>],
     ) -> Option<f32> {
         let (counted, words) = match self.schema.field(field).kind {
             FieldKind::Text => (frequency, length::decode(length::encode(fields[usize::from(field.0)].len() as u32))),
-            _ => (1, 1),
+            _ => (1.0, 1),
         };
-        let Similarity { k1, b, has_norms, ignores_repeats, .. } = self.similarities[usize::from(field.0)];
-        let (counted, words) = (if ignores_repeats.0 { 1 } else { counted }, if has_norms { words } else { 1 });
+        let Similarity { k1, b, has_norms, .. } = self.similarities[usize::from(field.0)];
+        let words = if has_norms { words } else { 1 };
         let inverse_norm = 1.0 / (k1 * (1.0 - b + b * words as f32 / mean));
-        (frequency > 0).then(|| boost * rarity - boost * rarity / (1.0 + counted as f32 * inverse_norm))
+        (frequency > 0.0).then(|| boost * rarity - boost * rarity / (1.0 + counted * inverse_norm))
     }
 }
 
@@ -434,7 +498,7 @@ fn begins_with(text: &[&String], stretches: &[Stretch]) -> bool {
     })
 }
 
-fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], seq: Seq, fields: &Fields) -> f64 {
+fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], seq: Seq, fields: &[Vec<Value>]) -> f64 {
     let times = |a: f64, b: f64| (a * b).min(1e30);
     let mut values = applying.iter().map(|it| times(value_of(&it.function, score, seq, fields), it.weight.into()));
     let weights: f64 = applying.iter().map(|it| f64::from(it.weight)).sum();
@@ -458,11 +522,11 @@ fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], s
     }
 }
 
-fn run(script: &epochal_model::ScriptUse, fields: &Fields, score: f64) -> f64 {
+fn run(script: &epochal_model::ScriptUse, fields: &[Vec<Value>], score: f64) -> f64 {
     scripts::meaning(script)(numbers_of(fields, scripts::NUMBERS).into_iter().min(), f64::from(score as f32))
 }
 
-fn value_of(function: &Function, score: f64, seq: Seq, fields: &Fields) -> f64 {
+fn value_of(function: &Function, score: f64, seq: Seq, fields: &[Vec<Value>]) -> f64 {
     let random = |seed, bytes: &[u8]| (xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed) >> 40) as f64 / 16_777_216.0;
     let value = match *function {
         Function::Constant(value) => value,

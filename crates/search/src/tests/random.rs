@@ -19,6 +19,18 @@ pub fn field(number: usize, kind: FieldKind, indexed: bool, doc_values: bool) ->
     Field { indexed, doc_values, ..Field::new(&format!("f{number}"), kind) }
 }
 
+/// Adds a filter, or from the place 2 on a clause that is required, optional or ruled out.
+pub fn with_clause(query: Query, beside: Query, place: usize) -> Query {
+    let mut clauses = Bool { must: vec![query], ..Bool::default() };
+    match place {
+        0 | 1 => clauses.filter.push(beside),
+        2 => clauses.must.push(beside),
+        3 => clauses.should.push(beside),
+        _ => clauses.must_not.push(beside),
+    }
+    Query::Bool(clauses)
+}
+
 pub struct Random {
     pub rng: Rng,
     pub schema: Schema,
@@ -230,14 +242,7 @@ impl Random {
                 }
                 _ => continue,
             };
-            let mut clauses = Bool { must: vec![query], ..Bool::default() };
-            match place {
-                0 | 1 => clauses.filter.push(beside),
-                2 => clauses.must.push(beside),
-                3 => clauses.should.push(beside),
-                _ => clauses.must_not.push(beside),
-            }
-            query = Query::Bool(clauses);
+            query = with_clause(query, beside, place);
         }
         let mut search = Search { query, ..self.search() };
         if is_page {
@@ -467,7 +472,7 @@ impl Random {
     }
 
     /// A few are in most documents, and most are in few. Some differ only after more bytes than a merit holds.
-    fn word(&mut self) -> String {
+    pub fn word(&mut self) -> String {
         Random::spell(f64::from(WORDS).powf(self.rng.f64().powi(2)) as u32)
     }
 
@@ -481,7 +486,7 @@ impl Random {
     }
 
     /// Mostly small, with many ties. The outliers give blocks bounds that differ.
-    fn number(&mut self) -> i64 {
+    pub fn number(&mut self) -> i64 {
         match self.rng.usize(..1000) {
             0 => self.pick(&[i64::MIN, i64::MAX]),
             1..20 => self.rng.i64(-100_000..100_000),

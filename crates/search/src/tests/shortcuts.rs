@@ -2,7 +2,7 @@
 //! unknown, true, wrong or zero.
 
 use super::cluster::{Cluster, Traffic};
-use super::exactness::{cluster_with_memtables, edit, shuffle_terms, terms};
+use super::exactness::{cluster_of, edit_with, shuffle_terms, terms};
 use super::random::Random;
 use crate::place::Place;
 use crate::shortcut::Shortcut::*;
@@ -48,20 +48,35 @@ const FEATURES: &[Feature] = &[
     ("aggregations", |it| !it.aggregations.is_empty(), &[]),
 ];
 
+/// Only the searches of documents with [offers](super::offers) have these.
+const FURTHER_FEATURES: &[Feature] = &[
+    ("anything", |_| true, &[]),
+    ("nested objects", |it| has(it, |part| matches!(part, Query::Nested(_))), &[]),
+    ("an order of objects", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Objects(_))), &[]),
+    ("an area", |it| has(it, |part| matches!(part, Query::Within(..))), &[TotalFromStatistics]),
+    ("an order of distances", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Distance(_))), &[]),
+    ("a slop", |it| has(it, |part| matches!(part, Query::LoosePhrase(loose) if loose.slop > 0)), &[]),
+];
+
 /// The rarest shortcut meets the rarest feature about once in so many searches, so only a long run is held to every pair.
 const SEARCHES_PER_CROSSING: u64 = 500_000;
 
 /// How many searches there were, and how many took each shortcut beside each feature.
 #[derive(Default)]
 struct Census {
+    has_offers: bool,
     searches: u64,
     crossings: BTreeMap<(Shortcut, &'static str), u64>,
 }
 
 impl Census {
+    fn features(&self) -> &'static [Feature] {
+        if self.has_offers { FURTHER_FEATURES } else { FEATURES }
+    }
+
     fn add(&mut self, search: &Search, traffic: &Traffic) {
         self.searches += 1;
-        for &(feature, ..) in FEATURES.iter().filter(|(_, is_in, _)| is_in(search)) {
+        for &(feature, ..) in self.features().iter().filter(|(_, is_in, _)| is_in(search)) {
             traffic.shortcuts.iter().for_each(|&taken| *self.crossings.entry((taken, feature)).or_default() += 1);
         }
     }
@@ -101,6 +116,9 @@ async fn check_plans(
     census: &mut Census,
 ) {
     let mut search = if random.rng.usize(..6) == 0 { random.search() } else { random.search_with_any_features() };
+    if census.has_offers {
+        search = random.add_offers_places_or_slops(search);
+    }
     let epoch = if random.rng.usize(..4) == 0 { random.pick(&cluster.readable_epochs()) } else { cluster.latest() };
     let mut expected = cluster.expected(epoch, &search);
     if random.rng.bool() {
@@ -137,11 +155,15 @@ fn check_history(seed: u64, census: &mut Census) {
         let (ids, memtables) =
             if seed % 8 == 7 { (1000, &[100_000][..]) } else { (150, &[20_000, 100_000, 1 << 30][..]) };
         let mut random = Random::new(seed, ids).with_a_second_text().with_any_similarities();
-        let mut cluster = cluster_with_memtables(&world, &mut random, memtables).await;
+        let (schema, document): (_, fn(&mut Random) -> _) = match census.has_offers {
+            true => (random.schema_with_offers(), Random::document_with_offers),
+            false => (random.schema.clone(), Random::document),
+        };
+        let mut cluster = cluster_of(&world, schema, &mut random, memtables).await;
         let mut named = Vec::new();
         for _ in 0..4 {
             shuffle_terms(&mut cluster, &mut random, &named).await;
-            edit(&mut cluster, &mut random, ids).await;
+            edit_with(document, &mut cluster, &mut random, ids).await;
             // Meanwhile memtables become segments.
             for _ in 0..random.pick(&[0, 4]) {
                 cluster.write([], false).await;
@@ -155,14 +177,22 @@ fn check_history(seed: u64, census: &mut Census) {
 
 #[test]
 fn every_shortcut_meets_every_feature_and_changes_no_answer() {
-    let mut census = Census::default();
-    super::seeds(72).for_each(|seed| check_history(seed, &mut census));
+    check_histories(72, Census::default());
+}
+
+#[test]
+fn every_shortcut_meets_nested_objects_points_and_slops() {
+    check_histories(32, Census { has_offers: true, ..Census::default() });
+}
+
+fn check_histories(count: u64, mut census: Census) {
+    super::seeds(count).for_each(|seed| check_history(seed, &mut census));
     println!("{} searches", census.searches);
     let mut missing = Vec::new();
     for &shortcut in shortcut::ALL {
         let times = |feature| census.crossings.get(&(shortcut, feature)).copied().unwrap_or(0);
         println!("{:>9} took {shortcut:?}", times("anything"));
-        let unmet = FEATURES.iter().filter(|&&(feature, _, ruled_out)| {
+        let unmet = census.features().iter().filter(|&&(feature, _, ruled_out)| {
             times(feature) < if feature == "anything" { 10 } else { census.searches / SEARCHES_PER_CROSSING }.min(10)
                 && !ruled_out.contains(&shortcut)
         });

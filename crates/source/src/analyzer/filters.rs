@@ -1,5 +1,6 @@
 //! The filters that words go through. Those that look at one word alone are [`edits`].
 
+use super::shingles::LeadingGaps;
 use super::token::Numbering;
 use super::tokenizers::{ADDED_WORD_COST, grams};
 use super::{Sink, Source, Token, TokenType, delimiter, edits, synonyms};
@@ -45,7 +46,7 @@ impl Run<'_> {
                 source(&mut |token| words.next().map_or(Ok(()), |_| sink(token)))
             }
             WordFilter::Grams { grams, keeps_word } => self.grams(*grams, *keeps_word, source, sink),
-            WordFilter::Shingles(shingles) => self.shingles(shingles, source, sink),
+            WordFilter::Shingles(shingles) => self.shingles(shingles, LeadingGaps::Joined, source, sink),
             WordFilter::CjkBigrams { keeps_singles } => self.bigrams(*keeps_singles, source, sink),
             WordFilter::Repeat => source(&mut |token| {
                 self.meter.charge(ADDED_WORD_COST)?;
@@ -101,8 +102,8 @@ impl Run<'_> {
     }
 
     /// As in Lucene, words that share a position are taken to follow each other.
-    pub fn shingles(&self, shingles: &Shingles, source: Source, sink: Sink) -> Result<u32, Error> {
-        let mut window = Window { shingles, meter: self.meter, words: VecDeque::new(), positions: 0, sink };
+    pub fn shingles(&self, shingles: &Shingles, gaps: LeadingGaps, source: Source, sink: Sink) -> Result<u32, Error> {
+        let mut window = Window { shingles, gaps, meter: self.meter, words: VecDeque::new(), positions: 0, sink };
         let mut numbering = Numbering::default();
         let positions = self.kept(source, &mut |token| {
             window.fill(numbering.advance_to(token.position).saturating_sub(1), token.span.start)?;
@@ -142,6 +143,7 @@ impl Run<'_> {
 /// The words from which the next shingles are made.
 struct Window<'a> {
     shingles: &'a Shingles,
+    gaps: LeadingGaps,
     meter: &'a CostMeter,
     /// `None` is a gap.
     words: VecDeque<(Option<String>, Token<'static>)>,
@@ -165,20 +167,26 @@ impl Window<'_> {
         let Shingles { min, separator, filler, .. } = self.shingles;
         let position = self.positions;
         let start = self.words[0].1.span.start;
+        let first_word = self.words[0].0.is_some().then_some(self.words[0].1.position);
         let mut joined = String::new();
-        let mut has_a_word = false;
+        let (mut has_a_word, mut end) = (false, start);
         for (size, (word, token)) in (1..).zip(&self.words) {
             joined.extend([if size > 1 { separator.as_str() } else { "" }, word.as_ref().unwrap_or(filler)]);
             self.meter.charge(ADDED_WORD_COST + joined.len())?;
             has_a_word |= word.is_some();
+            if word.is_some() || self.gaps == LeadingGaps::Joined {
+                end = token.span.end.max(start);
+            }
             if !has_a_word || size < *min && !(size == 1 && keeps_word) {
                 continue;
             }
-            self.positions = position + 1;
+            let given = self.gaps.position(position, first_word);
+            self.positions = given.unwrap_or(position) + 1;
+            let Some(position) = given else { continue };
             (self.sink)(Token {
                 position,
                 positions: (if keeps_word { size } else { size + 1 - min }) as u32,
-                span: start..token.span.end.max(start),
+                span: start..end,
                 kind: if size > 1 { TokenType::Shingle } else { token.kind },
                 ..token.with_word(&joined)
             })?;

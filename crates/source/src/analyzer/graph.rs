@@ -81,6 +81,23 @@ pub(super) fn replace_dropped_first_parts(edges: &mut [Vec<Edge>]) {
     }
 }
 
+/// Where a filter has dropped the first word of a reading, lets a gap lead to its others.
+pub(super) fn restore_dropped_first_words(edges: &mut [Vec<Edge>]) {
+    let mut is_reached = vec![false; edges.len()];
+    let (mut start, mut end) = (0, 0);
+    for position in 0..edges.len() {
+        if position >= end {
+            start = position;
+        } else if !is_reached[position] {
+            edges[start].push((None, position - start));
+        }
+        for (_, length) in &edges[position] {
+            end = end.max(position + length);
+            is_reached.get_mut(position + length).into_iter().for_each(|it| *it = true);
+        }
+    }
+}
+
 /// Leaves out the remnants of the text's last word, as Lucene does.
 ///
 /// In an exact phrase, Lucene misplaces every gap among the parts of a word, and may so miss the very text. Here such parts

@@ -29,6 +29,7 @@ mod token;
 mod tokenizers;
 
 use char_filters::Filtered;
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
     AnalysisRules, CharFilter, Error, Field, Pipeline, Schema, Shingles, Stretch, Tokenizer, Variety, WordEdit,
@@ -41,7 +42,9 @@ pub(crate) use pattern::WholeName;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 pub(crate) use settings::is_built_in_since_8;
 pub use settings::{parse_analyzers, parse_restored_analyzers};
+use shingles::LeadingGaps;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 pub use token::Token;
 use token::{Sink, Source, TokenType};
 
@@ -67,6 +70,12 @@ pub struct Analyzer<'a> {
     /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that,
     /// unless their shingles follow each reading.
     has_wide_synonyms: bool,
+    /// What its shingles make of a gap that they would begin with.
+    leading_gaps: LeadingGaps,
+    /// Whether it reads searches of documents that have been given their synonyms too.
+    meets_synonyms: bool,
+    /// See [`Analyzer::at`].
+    is_before_9: bool,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
@@ -92,7 +101,18 @@ impl<'a> Analyzer<'a> {
         follows_readings: false,
         bounds_readings: false,
         has_wide_synonyms: false,
+        leading_gaps: LeadingGaps::Joined,
+        meets_synonyms: false,
+        is_before_9: false,
     };
+
+    /// As it reads a search at an epoch of some cluster version. Before version 9, an older gateway must give the same answer.
+    pub fn at(self, version: ClusterVersion) -> Analyzer<'a> {
+        if version >= ClusterVersion::V9 {
+            return self;
+        }
+        Analyzer { is_before_9: true, follows_readings: false, leading_gaps: LeadingGaps::Joined, ..self }
+    }
 
     /// One that the index defines, or one that is built in.
     #[inline]
@@ -128,10 +148,10 @@ impl<'a> Analyzer<'a> {
                 // These give a position so many words that the ways through them would be too many to index.
                 let is_dense =
                     |filter: &WordFilter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_));
-                let follows_readings = field.has(&epochal_model::FieldOption::FollowsReadings)
-                    && !self.adds_no_words()
-                    && !self.filters.iter().any(is_dense);
-                Analyzer { shingles, follows_readings, ..self }
+                let is_new =
+                    field.has(&epochal_model::FieldOption::FollowsReadings) && !self.filters.iter().any(is_dense);
+                let leading_gaps = if is_new { LeadingGaps::InPlace } else { LeadingGaps::Joined };
+                Analyzer { shingles, follows_readings: is_new && !self.adds_no_words(), leading_gaps, ..self }
             }
             _ => self,
         }
@@ -140,7 +160,11 @@ impl<'a> Analyzer<'a> {
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
         let named = Analyzer::named(schema, Analyzer::name_for_searches(schema, field));
-        let analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(field);
+        let mut analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(field);
+        analyzer.meets_synonyms = Analyzer::of_documents(schema, field).has_synonyms();
+        if analyzer.leading_gaps == LeadingGaps::Joined {
+            analyzer.leading_gaps = LeadingGaps::PassedOver;
+        }
         analyzer
             .following_readings()
             .filter(|_| Analyzer::of_documents(schema, field).adds_no_words())
@@ -149,7 +173,7 @@ impl<'a> Analyzer<'a> {
 
     /// The same with shingles that follow each reading of a text, if those can be other ones.
     pub fn following_readings(self) -> Option<Analyzer<'a>> {
-        let can_differ = self.shingles > 0 && !self.follows_readings && !self.adds_no_words();
+        let can_differ = self.shingles > 0 && !self.follows_readings && !self.adds_no_words() && !self.is_before_9;
         can_differ.then_some(Analyzer { follows_readings: true, ..self })
     }
 
@@ -227,11 +251,11 @@ impl<'a> Analyzer<'a> {
         }
         if self.follows_readings {
             let source: Source = &|sink| run.through(self.filters, &words, sink);
-            return run.shingles_of_readings(self.shingles, self.bounds_readings, source, sink);
+            return run.shingles_of_readings(self.shingles, self.bounds_readings, self.leading_gaps, source, sink);
         }
         let (size, separator, filler) = (self.shingles.into(), " ".into(), String::new());
         let shingles = Shingles { min: size, max: size, keeps_words: false, keeps_too_few: false, separator, filler };
-        run.shingles(&shingles, &|sink| run.through(self.filters, &words, sink), sink)
+        run.shingles(&shingles, self.leading_gaps, &|sink| run.through(self.filters, &words, sink), sink)
     }
 
     /// The one word that a normalizer makes.
@@ -268,15 +292,33 @@ impl<'a> Analyzer<'a> {
                 WordFilter::Edit(WordEdit::Protect(_) | WordEdit::ProtectMatches(_) | WordEdit::OverrideStems(_))
             )
         };
-        let can_be_parted = |place: usize| self.has_plain_synonyms() && !self.filters[..place].iter().any(protects);
+        let can_be_parted = |place: usize| {
+            self.has_plain_synonyms() && (self.is_before_9 || !self.filters[..place].iter().any(protects))
+        };
         let Some((place, rules)) = synonyms.filter(|&(place, _)| can_be_parted(place)) else {
-            return graph::without_remnants(self.by_position(text, most, purpose, meter)?, purpose, most, meter);
+            if !self.keeps_own_reading() {
+                return graph::without_remnants(
+                    self.by_position(text, most, purpose, meter, |_| ())?,
+                    purpose,
+                    most,
+                    meter,
+                );
+            }
+            let mut own = BTreeSet::new();
+            let stretches = self.by_position(text, most, purpose, meter, |word| _ = own.insert(word.to_owned()))?;
+            return Some(synonyms::tidied(synonyms::told_apart(stretches, &own), purpose));
         };
 
-        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter)?;
+        let words =
+            Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter, |_| ())?;
         let mut replaced = synonyms::replace(rules, words);
-        let later =
+        let mut later =
             Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &self.filters[place + 1..], ..self };
+        // An older gateway reads these by the rules of version 7. Where those cannot read a pattern, it gives no answer at all.
+        let is_readable = |pattern: &String| pattern::Regex::can_be_built(AnalysisRules::V7, pattern);
+        if self.is_before_9 && later.filters.iter().filter_map(WordFilter::pattern).all(is_readable) {
+            later.rules = AnalysisRules::V7;
+        }
         for slot in replaced.iter_mut().flatten().flat_map(|it| &mut it.words) {
             let Some(word) = slot.take() else { continue };
             let mut keep = |token: Token| {
@@ -288,11 +330,28 @@ impl<'a> Analyzer<'a> {
         Some(synonyms::tidied(replaced, purpose))
     }
 
-    /// The stretches that its tokens make, each with its distinct readings.
-    fn by_position(self, text: &str, most: usize, purpose: Purpose, meter: &CostMeter) -> Option<Vec<Stretch>> {
+    /// Whether a text's own words count beside its synonyms, even if a filter drops some. They need not where a
+    /// document has the synonym beside them, or the whole word beside its parts.
+    fn keeps_own_reading(self) -> bool {
+        !self.is_before_9
+            && self.has_synonyms()
+            && !self.meets_synonyms
+            && !self.filters.iter().any(|it| matches!(it, WordFilter::Delimit(_)))
+    }
+
+    /// The stretches that its tokens make, each with its distinct readings. It notes the words that are no synonyms.
+    fn by_position(
+        self,
+        text: &str,
+        most: usize,
+        purpose: Purpose,
+        meter: &CostMeter,
+        mut note_own: impl FnMut(&str),
+    ) -> Option<Vec<Stretch>> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
-        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_)) || filter.is_synonyms())
+        let is_graph = (has(|filter| matches!(filter, WordFilter::Delimit(_) | WordFilter::Synonyms(_)))
+            || self.has_synonyms() && !self.is_before_9)
             && self.shingles == 0
             && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
         let gap = || vec![(None, 1)];
@@ -302,6 +361,9 @@ impl<'a> Analyzer<'a> {
             words += 1;
             if words.max(token.position as usize + 1) > most {
                 return Err(crate::mapping::invalid("too many words".into()));
+            }
+            if !token.is_synonym() {
+                note_own(token.word);
             }
             let edge = (Some(token.word.to_owned()), if is_graph { token.positions as usize } else { 1 });
             match edges.get_mut(token.position as usize) {
@@ -316,7 +378,9 @@ impl<'a> Analyzer<'a> {
         let analyzer = Analyzer { has_wide_synonyms: is_graph, ..self };
         let positions = analyzer.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
         edges.resize_with(edges.len().max(positions as usize), gap);
-        if is_graph && purpose == Purpose::Phrase {
+        if is_graph && self.keeps_own_reading() {
+            graph::restore_dropped_first_words(&mut edges);
+        } else if is_graph && purpose == Purpose::Phrase {
             graph::replace_dropped_first_parts(&mut edges);
         }
         graph::stretches(edges, most, meter)

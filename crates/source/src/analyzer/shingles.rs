@@ -9,6 +9,28 @@ use std::collections::BTreeMap;
 /// So a document of an older field, which has a shingle for each word, can still be restored into a new one.
 const MANY_WAYS: usize = 27;
 
+/// What becomes of the shingles that would begin with the gap of a stop word.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LeadingGaps {
+    /// They are made, as by the filter `shingle`, and in the documents of a field from before cluster version 9.
+    Joined,
+    /// They are left out, and the others keep the positions that such documents give them.
+    PassedOver,
+    /// They are left out, and each of the others has the position of its first word, as in OpenSearch.
+    InPlace,
+}
+
+impl LeadingGaps {
+    /// That of a shingle which comes after so many positions of others, unless it is left out.
+    pub fn position(self, earlier: u32, first_word: Option<u32>) -> Option<u32> {
+        match self {
+            LeadingGaps::Joined => Some(earlier),
+            LeadingGaps::PassedOver => first_word.and(Some(earlier)),
+            LeadingGaps::InPlace => first_word,
+        }
+    }
+}
+
 impl Run<'_> {
     /// From each position, every way through so many words is a shingle. A gap counts as an empty word.
     /// If it `is_bounded`, any beyond the first [`MANY_WAYS`] may differ from the text in only one word.
@@ -16,6 +38,7 @@ impl Run<'_> {
         &self,
         size: u8,
         is_bounded: bool,
+        gaps: LeadingGaps,
         source: Source,
         sink: Sink,
     ) -> Result<u32, Error> {
@@ -58,7 +81,10 @@ impl Run<'_> {
             let position = positions;
             for (joined, (first, last)) in ways.iter().filter_map(|(joined, _, span, _)| Some((joined, (*span)?))) {
                 positions = position + 1;
-                sink(Token::new(joined, position, first..last, TokenType::Shingle))?;
+                if let Some(position) = gaps.position(position, words.contains_key(&start).then_some(start)) {
+                    positions = position + 1;
+                    sink(Token::new(joined, position, first..last, TokenType::Shingle))?;
+                }
             }
         }
         Ok(positions)

@@ -34,6 +34,12 @@ pub(super) fn replace(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Vec<Synonym
     replaced
 }
 
+/// Takes stretches that have their synonyms already, and the text's own words.
+pub(super) fn told_apart(stretches: Vec<Stretch>, own: &BTreeSet<String>) -> Vec<Vec<Synonym>> {
+    let judge = |words: Reading| Synonym { is_original: words.iter().flatten().all(|word| own.contains(word)), words };
+    stretches.into_iter().map(|stretch| stretch.into_iter().map(judge).collect()).collect()
+}
+
 pub(super) fn longest_rule<'a, 'w, T>(
     rules: &'a BTreeMap<Vec<String>, T>,
     words: impl Iterator<Item = &'w String>,

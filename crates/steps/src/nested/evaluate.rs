@@ -6,7 +6,7 @@ use crate::condition::{Condition, Truth};
 use crate::functions::{Clause, Functions, of_distances, of_value, usable};
 use crate::phrase::occurrences;
 use crate::score::{Bm25, blend, times};
-use crate::slop::windows;
+use crate::slop::{filled_places, windows};
 use crate::spelling::Speller;
 use epochal_model::{
     Bool, FieldId, FieldKind, Function, FunctionScore, Nested, NestedId, NestedLevel, ObjectSort, Query, Reduction,
@@ -122,6 +122,11 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Weighed(field, words, weight) => {
             let values = values(field)?;
             count_values(words.len() * object.size());
+            if weight.similarity.0.ignores_repeats.0 {
+                let held = words.iter().filter(|word| terms(values).any(|term| word.as_bytes() == term)).count();
+                let similarity = epochal_compat::Since(weight.similarity.0.with_repeats());
+                return bm25(Weight { similarity, ..*weight }, held as f32, values);
+            }
             let frequency = terms(values).filter(|&term| words.iter().any(|word| word.as_bytes() == term)).count();
             return bm25(*weight, frequency as f32, values);
         }
@@ -205,7 +210,7 @@ fn bm25(weight: Weight, frequency: f32, values: Values) -> Option<f64> {
 }
 
 fn phrase_frequency(phrase: &WeighedPhrase, text: NestedText) -> f32 {
-    let WeighedPhrase { stretches, slop, .. } = phrase;
+    let WeighedPhrase { stretches, slop, shares_positions, .. } = phrase;
     let mut words: Vec<(usize, &[u8])> = text.words().collect();
     words.sort_unstable();
     let positions = words.last().map_or(0, |(position, _)| position + 1);
@@ -223,7 +228,8 @@ fn phrase_frequency(phrase: &WeighedPhrase, text: NestedText) -> f32 {
         places.clone().filter(can_fill).map(|place| 1 << place).sum()
     };
     let text: Vec<u64> = (0..positions).map(fills).collect();
-    let all = windows(&text, places).inspect(|_| count_values(stretches.len().pow(2)));
+    let places = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions.0);
+    let all = windows(&text, &places).inspect(|_| count_values(stretches.len().pow(2)));
     all.filter(|window| window.moves <= *slop as usize).map(|window| 1.0 / (1.0 + window.moves as f32)).sum()
 }
 

@@ -340,7 +340,8 @@ impl Parser<'_> {
         let anywhere = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
         // The engine does not look at the number of a field that a script stands in for.
         let anywhere = stand_in.as_ref().map(|field| (FieldId(0), field)).or(anywhere);
-        let anywhere = anywhere.map(|it| if type_name == "terms" { in_order(self.schema, it) } else { it });
+        let needs_order = type_name == "terms" && (self.meter.is_at_version_9() || !self.among.is_empty());
+        let anywhere = anywhere.map(|it| if needs_order { in_order(self.schema, it) } else { it });
         let mapped = anywhere.filter(|(_, field)| self.schema.nested_around(&field.name) == within);
         let foreign = field.as_deref().filter(|_| anywhere.is_none() && !has_script);
         let foreign = foreign.and_then(|name| epochal_dsl::merged::field_among(self.among, name));

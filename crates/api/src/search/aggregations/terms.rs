@@ -89,7 +89,11 @@ impl Terms {
         let size = size.min(MAX_BUCKETS as u64 + 1) as usize;
         let kind = field.map_or(Ok(FieldKind::Keyword), kind_with_doc_values)?;
         let date_format = field.and_then(Field::date_format);
-        let has_addresses = matches!(field.and_then(Field::variety), Some(Variety::Ip | Variety::IpOrder));
+        let has_addresses = match field.and_then(Field::variety) {
+            // That of another index, or one that goes by its spelling before cluster version 9.
+            Some(Variety::Ip) => listed.is_none(),
+            variety => variety == Some(Variety::IpOrder),
+        };
         let missing = options.read("missing", |name, json| {
             selector::value(kind, date_format, &json, meter)?
                 .ok_or_else(|| json::expected(name, "a value that the field can have", &json))

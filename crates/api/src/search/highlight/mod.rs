@@ -6,7 +6,7 @@ use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
-use epochal_gateway::{Reader, Speller, occurrences, windows};
+use epochal_gateway::{Reader, Speller, filled_places, occurrences, windows};
 use epochal_model::{Document, Field, FieldId, FieldKind, LoosePhrase, Query, Schema, SourceFilter};
 use epochal_source::{Analyzer, normalized, texts};
 use fragments::{Highlight, Style, Text};
@@ -216,7 +216,7 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
         }
         Query::Blended(wanted, _) => mark(stretch, &mut |word| wanted.iter().any(|(_, other, _)| other == word)),
         Query::LoosePhrase(phrase) => {
-            for span in loose_occurrences(phrase, words, stretch) {
+            for span in loose_occurrences(phrase, words, stretch, meter) {
                 mark(span, &mut |word| places_of(phrase, word) != 0);
             }
         }
@@ -246,7 +246,7 @@ fn places_of(LoosePhrase { places, completions, .. }: &LoosePhrase, word: &str) 
 }
 
 /// The runs of words that hold the phrase, in a stretch and the next. They do not overlap.
-fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>) -> Vec<Range<usize>> {
+fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>, meter: Meter) -> Vec<Range<usize>> {
     if phrase.places.len() == 1 {
         return vec![stretch];
     }
@@ -258,9 +258,15 @@ fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>
         text[word.position - origin] |= places_of(phrase, &word.word);
     }
     let first_at = |position: usize| words.partition_point(|word| word.position < origin + position);
-    let filled = (0..phrase.places.len()).filter(|&place| !phrase.places[place].is_empty());
+    // A word that the unfinished one begins has something in common with that.
+    let prefixes = phrase.completions.and(phrase.places.last()).map_or(&[][..], Vec::as_slice);
+    let linked = phrase
+        .places
+        .iter()
+        .map(|words| words.iter().map(|word| prefixes.iter().find(|prefix| word.starts_with(*prefix)).unwrap_or(word)));
+    let filled = filled_places(linked, meter.is_at_version_9());
     let mut runs: Vec<Range<usize>> = Vec::new();
-    for window in windows(&text, filled).filter(|window| window.moves <= phrase.slop as usize) {
+    for window in windows(&text, &filled).filter(|window| window.moves <= phrase.slop as usize) {
         let end_of_last = runs.last().map_or(0, |run| run.end);
         runs.push(first_at(window.span.start).max(end_of_last)..first_at(window.span.end).max(end_of_last));
     }

@@ -1,0 +1,150 @@
+//! Synonyms and stop words in phrases, shingles and scores. The expected answers are those of OpenSearch 3.9.
+
+use super::*;
+use epochal_compat::ClusterVersion;
+
+/// Each text is its own id, and is in `a`, in `b` with positions, and in the nested `c.a`.
+fn load(client: &Client, field: Value, texts: &[&str]) {
+    let rules = ["sofa, couch", "nightstand, bedside table", "retinol, vitamin a", "the who, rockers"];
+    let filters = json!({
+        "flat": {"type": "synonym", "synonyms": rules},
+        "graph": {"type": "synonym_graph", "synonyms": rules},
+        "brands": {"type": "keyword_marker", "keywords": ["adidas"]},
+    });
+    let of = |filters: &[&str]| json!({"tokenizer": "standard", "filter": filters});
+    let analyzers = json!({
+        "flat": of(&["flat"]), "flat_stop": of(&["flat", "stop"]), "marked": of(&["brands", "graph", "porter_stem"]),
+        "marked_stop": of(&["brands", "graph", "stop"]),
+    });
+    let mut positioned = field.clone();
+    positioned["index_phrases"] = true.into();
+    let properties = json!({"a": field, "b": positioned, "c": {"type": "nested", "properties": {"a": field}}});
+    let analysis = json!({"filter": filters, "analyzer": analyzers});
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    let lines =
+        texts.iter().flat_map(|it| [json!({"index": {"_id": it}}), json!({"a": it, "b": it, "c": {"a": it}, "n": 1})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+}
+
+/// The hits by id, with their scores, which must be the same in all three fields.
+fn scored(client: &Client, kind: &str, suffix: &str, wanted: Value) -> Vec<(String, f64)> {
+    let of = |field: &str| json!({kind: {format!("{field}{suffix}"): wanted}});
+    let [a, b, c] = [of("a"), of("b"), json!({"nested": {"path": "c", "query": of("c.a")}})].map(|query| {
+        let answer = client.post("/shop/_search", json!({"query": query})).ok();
+        let each = |hit: &Value| (hit["_id"].as_str().unwrap().to_owned(), hit["_score"].as_f64().unwrap());
+        Vec::from_iter(std::collections::BTreeMap::from_iter(hits(&answer).iter().map(each)))
+    });
+    assert_eq!([&a, &a], [&b, &c], "{wanted}");
+    a
+}
+
+/// Returns once there is an epoch of the new version.
+fn upgrade(server: &mut Server) {
+    server.upgrade();
+    server.client().put("/other/_doc/1?timeout=30s", json!({})).ok();
+}
+
+fn found(client: &Client, kind: &str, suffix: &str, wanted: Value) -> Vec<String> {
+    scored(client, kind, suffix, wanted).into_iter().map(|(id, _)| id).collect()
+}
+
+#[test]
+fn without_frequencies_each_synonym_counts_once() {
+    let server = Server::start();
+    let field = json!({"type": "text", "index_options": "docs", "analyzer": "standard", "search_analyzer": "flat"});
+    load(&server.client(), field, &["couch sofa sofa", "oak sofa sofa"]);
+    let hits = scored(&server.client(), "match", "", json!("sofa"));
+    assert!((hits[0].1 - 0.113_951).abs() < 1e-6 && (hits[1].1 - 0.082_873).abs() < 1e-6, "{hits:?}");
+}
+
+#[test]
+fn a_slop_lets_different_words_share_a_position() {
+    let server = Server::start();
+    let client = server.client();
+    load(&client, json!({"type": "text", "analyzer": "flat"}), &["nightstand oak", "sofa", "retinol the who"]);
+    let near = |text| json!({"query": text, "slop": 1});
+    assert_eq!(found(&client, "match_phrase", "", near("oak table")), ["nightstand oak"]);
+    assert_eq!(found(&client, "match_phrase", "", near("sofa couch")), [""; 0]);
+    assert_eq!(found(&client, "match_phrase", "", near("vitamin a retinol rockers")), ["retinol the who"]);
+    let search = json!({"query": {"match_phrase": {"a": near("oak table")}}, "highlight": {"fields": {"a": {}}}});
+    assert_eq!(hits(&client.post("/shop/_search", search).ok())[0]["highlight"]["a"][0], "nightstand <em>oak</em>");
+}
+
+#[test]
+fn a_text_finds_itself_though_it_is_a_synonym_with_a_stop_word() {
+    let server = Server::start();
+    let texts = ["vitamin a bedside table", "vitamin a", "the who", "oak the who sofa"];
+    load(&server.client(), json!({"type": "text", "analyzer": "stop"}), &texts);
+    for (text, analyzer) in texts.into_iter().flat_map(|text| [(text, "flat_stop"), (text, "marked_stop")]) {
+        for kind in ["match_phrase", "match"] {
+            let wanted = json!({"query": text, "analyzer": analyzer});
+            assert!(found(&server.client(), kind, "", wanted).contains(&text.into()), "{kind} {text} {analyzer}");
+        }
+    }
+}
+
+#[test]
+fn no_shingle_of_a_search_box_begins_with_a_stop_word_and_the_end_of_a_text_fills_a_last_one() {
+    for version in [ClusterVersion::V8, ClusterVersion::V9] {
+        let mut server = Server::start_at(version);
+        let texts = ["the table", "oak table", "oak table top", "oak of the pine top", "oak of pine top"];
+        load(&server.client(), json!({"type": "search_as_you_type", "analyzer": "stop"}), &texts);
+        if version == ClusterVersion::V8 {
+            upgrade(&mut server);
+        }
+        let client = server.client();
+        for (kind, text, expected) in [
+            ("match_bool_prefix", "of ta", &[][..]),
+            ("match_bool_prefix", "table of", &[]),
+            ("match_phrase_prefix", "of ta", &[]),
+            ("match_phrase_prefix", "table of pi", &["oak table", "oak table top", "the table"]),
+            ("match_phrase_prefix", "the oak ta", &["oak table", "oak table top"]),
+            ("match_phrase_prefix", "table of", &["oak table", "oak table top", "the table"]),
+            ("match_phrase_prefix", "oak table of", &["oak table", "oak table top"]),
+        ] {
+            assert_eq!(found(&client, kind, "._2gram", json!(text)), expected, "{text}");
+        }
+        // An older field has not kept the widths of its gaps.
+        let wide = found(&client, "match_phrase", "._2gram", json!("oak of the pine top"));
+        assert_eq!(wide, ["oak of pine top", "oak of the pine top"][usize::from(version == ClusterVersion::V9)..]);
+    }
+}
+
+/// Here the first of each two answers is that of `bb576157`.
+#[test]
+fn an_epoch_from_before_version_9_keeps_the_answers_that_an_older_gateway_gives() {
+    let mut server = Server::start_at(ClusterVersion::V8);
+    let field = json!({"type": "search_as_you_type", "analyzer": "marked", "fields": {"flat": {"type": "text", "analyzer": "flat"}}});
+    load(&server.client(), field, &["oak cup", "adidas oak cot", "nightstand oak"]);
+    let pit =
+        json!({"id": server.client().send("POST", "/shop/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"]});
+    let query = |query| json!({"query": query});
+    let cases: [(_, &[&str], &[&str]); 6] = [
+        (
+            query(json!({"match_phrase_prefix": {"a": {"query": "oak c", "max_expansions": 1}}})),
+            &["adidas oak cot"],
+            &["oak cup", "adidas oak cot"],
+        ),
+        (query(json!({"prefix": {"a": "oak cu"}})), &[], &["oak cup"]),
+        (query(json!({"match": {"a": "adidas"}})), &[], &["adidas oak cot"]),
+        (query(json!({"match_phrase": {"a.flat": {"query": "oak table", "slop": 1}}})), &[], &["nightstand oak"]),
+        (
+            query(
+                json!({"more_like_this": {"fields": ["a.f*"], "like": "cup", "min_term_freq": 1, "min_doc_freq": 1}}),
+            ),
+            &[],
+            &["oak cup"],
+        ),
+        (
+            json!({"query": {"match": {"a": "cup cot"}}, "sort": "n", "track_scores": true}),
+            &["oak cup", "adidas oak cot"],
+            &["adidas oak cot", "oak cup"],
+        ),
+    ];
+    upgrade(&mut server);
+    for (mut search, before, after) in cases {
+        assert_eq!(ids(&server.client().post("/shop/_search", search.clone()).ok()), after, "{search}");
+        search["pit"] = pit.clone();
+        assert_eq!(ids(&server.client().post("/_search", search.clone()).ok()), before, "{search}");
+    }
+}
