@@ -21,10 +21,15 @@ A tester of this fix found that 48 scrolls with searches of 1.9 MB queued at the
 The pin is now kept open meanwhile, and a search that is not attached in half of the time that is left goes in the id. That is what it costs: such a scroll has a long id.
 `scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator` is the test.
 
+## A refusal for the JavaScript clients
+
+They got a first page, and then a 414 that no retry could cure (K57). Now, if a search of over 45 KB cannot be attached, a client whose `User-Agent` is theirs gets a 429 and its scroll is closed. Other clients get the long id as before.
+The test is `a_client_that_sends_a_scrolls_id_in_the_url_gets_one_that_fits_or_is_told_to_retry`. It costs a JavaScript program that sends the id in a body by hand the same 429.
+
 ## What is still open
 
-At version 6, and once the 16 MB are used up, the JavaScript client still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and
+At version 6, and once the 16 MB are used up, another client that puts the id in a URL still gets its 414. That the manual says so is no fix. `scroll_id_of_version_6_outgrows_the_url.py` and
 `scroll_id_outgrows_the_url_beside_large_ones.py` in `testing/reproducers` are expected to fail.
 
-Three cures were weighed later, and none was built. To keep some room for each of the 300 pins would only move the limit, and treble what a member holds. A 429 at the opening would refuse the clients that send the id in a body, which work today.
+Three cures for all clients were weighed. To keep some room for each of the 300 pins would only move the limit, and treble what a member holds. A 429 at the opening would refuse the clients that send the id in a body, which work today.
 And a longer URL would have to be kept before its key is checked, which a stranger could use.

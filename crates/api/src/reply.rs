@@ -252,6 +252,12 @@ pub fn needs_bare_errors(headers: &HeaderMap) -> bool {
     headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Apache-HttpAsyncClient/"))
 }
 
+/// Whether it is a JavaScript client, whose helpers put a scroll's id in the path.
+pub fn sends_scroll_ids_in_urls(headers: &HeaderMap) -> bool {
+    let agent = headers.get(USER_AGENT).map_or(&[][..], |agent| agent.as_bytes());
+    agent.starts_with(b"opensearch-js/") || agent.starts_with(b"elasticsearch-js/")
+}
+
 /// Whether a request's `Accept-Encoding` names gzip, and not with a weight of zero.
 pub fn accepts_gzip(headers: &HeaderMap) -> bool {
     let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());

@@ -8,7 +8,7 @@ use super::body::SearchBody;
 use super::{Target, run_on, several, take_common_params};
 use crate::manage::selection::Selection;
 use crate::pins;
-use crate::reply::Reply;
+use crate::reply::{Reply, sends_scroll_ids_in_urls};
 use crate::request::{Request, meter_of};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use epochal_compat::ClusterVersion;
@@ -31,6 +31,8 @@ const PIN_CHARACTERS: usize = 32;
 const MAX_SEARCH_BYTES: usize = 2 << 20;
 /// Some clients put the id in the URL, of which proxies allow 4 or 8 KB.
 const MAX_SEARCH_BYTES_IN_ID: usize = 2 << 10;
+/// With this, an id leaves 4 KB of the longest URL that a gateway takes.
+const MAX_SEARCH_BYTES_IN_URL: usize = 45 << 10;
 /// An id's text, its bytes, and what they are parsed into.
 const ID_EXPANSION: usize = 16;
 
@@ -79,6 +81,10 @@ impl Id {
             };
             if is_attached.unwrap_or(false) {
                 (search, attached) = (Default::default(), Some(bytes));
+            } else if bytes > MAX_SEARCH_BYTES_IN_URL && sends_scroll_ids_in_urls(request.headers) {
+                let reason =
+                    "the searches of other scrolls leave no room for this one now, and its id would not fit in a URL";
+                return Err(ErrorKind::Overloaded.because(reason).into());
             }
         }
         Ok(Id { parameters: search.0, body: search.1, attached, now: scroll.now, cursor: scroll.cursor.clone() })

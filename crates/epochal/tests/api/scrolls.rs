@@ -262,3 +262,24 @@ fn scrolls_with_large_searches_do_not_expire_while_they_queue_at_the_coordinator
     };
     std::thread::scope(|scope| (0..80).for_each(|_| drop(scope.spawn(scroll))));
 }
+
+#[test]
+fn a_client_that_sends_a_scrolls_id_in_the_url_gets_one_that_fits_or_is_told_to_retry() {
+    let (_server, client) = shop();
+    load(&client, "shop", 3);
+    let open = |client: &Client, bytes| {
+        client.send("POST", "/shop/_search?scroll=10m&timeout=120s", &format!(r#"{{"size":1}}{}"#, " ".repeat(bytes)))
+    };
+    for bytes in [2_000_000, 400_000, 60_000] {
+        while open(&client, bytes).ok()["_scroll_id"].as_str().unwrap().len() < bytes {}
+    }
+    let javascript = client.with_header("User-Agent", "opensearch-js/3.5.1 (linux 6.1-x64; Node.js v22.1.0)");
+    let next_page = |bytes| {
+        let first = open(&javascript, bytes).ok();
+        javascript.get(&format!("/_search/scroll/{}?timeout=60s", first["_scroll_id"].as_str().unwrap())).ok()
+    };
+    assert_eq!(open(&javascript, 60_000).status, 429);
+    assert_eq!(hits(&next_page(45_000)).len(), 1);
+    client.delete("/_search/scroll/_all?timeout=60s").ok();
+    assert_eq!(hits(&next_page(60_000)).len(), 1);
+}
