@@ -797,7 +797,7 @@ fn one_limited_key_cannot_take_all_the_room_for_fields() {
 
 #[test]
 fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
-    let (_cluster, admin, partner) = with_added_key(json!({"indexes": ["shop"]}));
+    let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["shop"]}));
     let properties = json!({"note": {"type": "text", "store": true}, "parts": {"type": "nested"}});
     admin
         .put("/shop?timeout=25s", json!({"mappings": {"_source": {"excludes": ["*note"]}, "properties": properties}}))
@@ -806,10 +806,13 @@ fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
     admin.put("/shop/_doc/1", json!({"note": "oak secret", "name": "oak public", "parts": [part]})).ok();
     let asked = json!({"_source": false, "fields": ["*"], "highlight": {"fields": {"*": {}}}});
     let nested = json!({"path": "parts", "query": {"match": {"parts.note": "oak"}}, "inner_hits": asked});
+    let sort = json!({"_script": {"type": "string", "script": "params._source.toString()"}});
     for (method, path, body) in [
         ("POST", "_search?q=oak", asked.to_string()),
         ("POST", "_search", json!({"_source": false, "query": {"nested": nested}}).to_string()),
         ("POST", "_search", json!({"script_fields": {"all": {"script": "params._source"}}}).to_string()),
+        ("POST", "_search", json!({"sort": sort}).to_string()),
+        ("POST", "_search", json!({"size": 0, "aggs": {"top": {"top_hits": {"sort": sort}}}}).to_string()),
         ("GET", "_doc/1?stored_fields=note,_source", String::new()),
     ] {
         let shown = |client: &Client| {
@@ -818,6 +821,31 @@ fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
         };
         assert_eq!([shown(&admin), shown(&partner)], [[true, true], [true, false]], "{path} {body}");
     }
+    for script in [
+        "throw new IllegalArgumentException(ctx._source.toString())",
+        "ctx._source.name = ctx._source.note",
+        "ctx._source.name = ctx._source.parts[0].note",
+    ] {
+        partner.post("/shop/_update/1", json!({"script": script})).expect(403);
+    }
+    admin.delete("/shop").ok();
+    admin.put("/shop?timeout=25s", json!({"mappings": {"_source": {"excludes": ["cost"]}}})).ok();
+    admin.put("/shop/_doc/1", json!({"stock": 2, "cost": 7})).ok();
+    let update = json!({"script": "ctx._source.stock -= 1", "_source": true});
+    assert_eq!(partner.post("/shop/_update/1", update).ok()["get"]["_source"], json!({"stock": 1}));
+    let sort = json!({"_script": {"type": "number", "script": "doc['cost'].value + params._source.size()"}});
+    assert_eq!(partner.post("/shop/_search", json!({"sort": sort})).ok()["hits"]["hits"][0]["sort"][0], 8.0);
+}
+
+#[test]
+fn a_key_with_a_filter_is_not_scored_by_the_mean_of_hidden_features() {
+    let (_cluster, admin, seller) = with_added_key(json!({"filter": {"term": {"seller": "ann"}}}));
+    admin.put("/shop?timeout=25s", json!({"mappings": {"properties": {"sold": {"type": "rank_features"}}}})).ok();
+    admin.put("/shop/_doc/1", json!({"seller": "ann", "sold": {"lamp": 8}})).ok();
+    let search = |saturation| json!({"query": {"rank_feature": {"field": "sold.lamp", "saturation": saturation}}});
+    admin.post("/shop/_search", search(json!({}))).ok();
+    seller.post("/shop/_search", search(json!({}))).expect(403);
+    assert_eq!(seller.post("/shop/_search", search(json!({"pivot": 8}))).ok()["hits"]["max_score"], 0.5);
 }
 
 #[test]

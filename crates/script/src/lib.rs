@@ -30,6 +30,7 @@ mod lists;
 mod machine;
 mod numbers;
 mod parser;
+mod reach;
 mod runner;
 mod sort;
 mod statics;
@@ -41,6 +42,7 @@ mod tree;
 mod update;
 mod version_8;
 
+pub use reach::reaches_only;
 pub use runner::{DocValues, Runner, bind};
 pub use update::{Context, Edit, Edited, run_update, update};
 

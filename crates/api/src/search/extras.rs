@@ -38,7 +38,7 @@ pub async fn of_hits(
         }
     }
     if let Some(scripts) = &body.fields.scripts {
-        Box::pin(super::scripts::add_fields(scripts.clone(), searcher, visible, &mut shown)).await?;
+        Box::pin(super::scripts::add_fields(scripts.clone(), searcher, (whole_documents, visible), &mut shown)).await?;
     }
     let shows_id = body.fields.include_id();
     for ((out, shown), Document { id, .. }) in extras.iter_mut().zip(shown).zip(documents) {

@@ -63,6 +63,7 @@ struct Reading {
     analysis: Analysis,
 }
 
+/// A document as its client may see it, and the doc values of the whole of it.
 struct Fetched<'a>(&'a Document, &'a Analysis);
 
 impl Reading {
@@ -77,7 +78,7 @@ impl Reading {
     /// The inner error is the script's own.
     fn run<T>(
         &mut self,
-        document: &Document,
+        (document, visible): (&Document, &Document),
         meter: Meter,
         run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
     ) -> Result<std::result::Result<T, Error>> {
@@ -86,7 +87,7 @@ impl Reading {
             meter
                 .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
         }
-        run_once(&mut self.runner, document.bytes(), meter, |it| run(it, &mut Fetched(document, &self.analysis)))
+        run_once(&mut self.runner, document.bytes(), meter, |it| run(it, &mut Fetched(visible, &self.analysis)))
     }
 }
 
@@ -118,11 +119,11 @@ impl DocValues for Fetched<'_> {
     }
 }
 
-/// Adds the `script_fields` to the JSON of each hit's `fields`. The documents have their whole sources.
+/// Adds the `script_fields` to the JSON of each hit's `fields`. The documents are given whole, and as their client may see them.
 pub async fn add_fields(
     fields: Json,
     searcher: &Searcher<'_>,
-    documents: &[Document],
+    (documents, visible): (&[Document], &[Document]),
     shown: &mut [Option<String>],
 ) -> Result<()> {
     let (schema, meter) = (&searcher.index.schema, meter_of(searcher.reader));
@@ -136,9 +137,9 @@ pub async fn add_fields(
         let ignores_failure = options.read("ignore_failure", json::flag)?.unwrap_or(false);
         options.finish()?;
         let mut reading = Reading::new(script, schema, meter)?;
-        for (document, shown) in documents.iter().zip(&mut *shown) {
+        for ((document, visible), shown) in documents.iter().zip(visible).zip(&mut *shown) {
             give_way_after(reading.runner.cost() + (WORK_FOR_A_BYTE * document.bytes()) as u64).await;
-            let values = match reading.run(document, meter, |runner, of| runner.json(of))? {
+            let values = match reading.run((document, visible), meter, |runner, of| runner.json(of))? {
                 Err(_) if ignores_failure && !reading.runner.is_exhausted() => continue,
                 values => values?,
             };
@@ -198,7 +199,8 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
         }
         for hits in page.chunks(DOCUMENTS_AT_ONCE) {
             let documents = searcher.reader.fetch(searcher.index, hits, &filter).await?;
-            let complete = |(hit, document): (&Hit, &Document)| {
+            let visible = searcher.reader.as_shown(searcher.index, &documents)?;
+            let complete = |(hit, document): (&Hit, (&Document, &Document))| {
                 let score = if let (true, Some(Some(Value::Number(it)))) = (reads_score, hit.sort.last()) {
                     number::to_f64(*it)
                 } else {
@@ -218,7 +220,12 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
                 held.charge(values.iter().flatten().map(Value::bytes).sum())?;
                 Ok(Hit { sort: values.into_iter().collect(), ..*hit })
             };
-            let work = || hits.iter().zip(&documents).map(complete).collect::<std::result::Result<Vec<_>, Error>>();
+            let work = || {
+                hits.iter()
+                    .zip(documents.iter().zip(&*visible))
+                    .map(complete)
+                    .collect::<std::result::Result<Vec<_>, Error>>()
+            };
             let hits = in_proportion_to(WORK_FOR_A_DOCUMENT * hits.len() * (sort.len() - leading), work)?;
             top.add(
                 hits.into_iter()

@@ -15,10 +15,10 @@ use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath}
 use epochal_model::cost::Estimate;
 use epochal_model::{
     Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Prepaid, Schema, Seq,
-    Sharding, Unmappable, Write, check_index_name,
+    Sharding, SourceFilter, Unmappable, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
-use epochal_source::{Discovery, Leave};
+use epochal_source::{Discovery, Leave, Projection};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -150,7 +150,7 @@ impl Shared {
             let version = self.coordinator.roster().cluster_version;
             let by = Deadline::at(deadline);
             let (mut targets, mut needs) =
-                survey(&view.catalog, version, writes, &uncreatable, &account.part(), by).await?;
+                survey(&view.catalog, version, (writes, limits.is_some()), &uncreatable, &account.part(), by).await?;
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
                 let rehearsed =
@@ -219,12 +219,29 @@ fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(),
     Ok(())
 }
 
+/// Refuses a limited key's script if it could read what the mapping leaves out of `_source`, and so throw it or copy it.
+fn check_sight(write: &Write, index: &Index) -> Result<(), Error> {
+    let filter = &index.schema.options.0.source;
+    if let Action::Script(update) = &write.action
+        && *filter != SourceFilter::All
+        && let shown = Projection::new(filter)
+        && !epochal_script::reaches_only(&update.script, |name| shown.keeps_whole(name))
+    {
+        return Err(ErrorKind::Forbidden.because(format!(
+            "[{}] leaves fields out of [_source], so this API key's script must name each field that it uses, as in \
+             [ctx._source.stock], and may use none of which anything is left out",
+            index.name
+        )));
+    }
+    Ok(())
+}
+
 /// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes that are missing.
 /// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
     catalog: &Catalog,
     version: ClusterVersion,
-    writes: &[Write],
+    (writes, is_limited): (&[Write], bool),
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
     deadline: Deadline,
@@ -272,7 +289,13 @@ async fn survey(
             (_, Ok((target, index, discovery))) => {
                 work = work_to_read(write.action.bytes(), index);
                 let is_rehearsed = may_grow.contains(&index.id);
-                in_proportion_to(work, || admit(write, index, discovery, is_rehearsed, &leave)).map(|is_in_doubt| {
+                let admit = || {
+                    if is_limited {
+                        check_sight(write, index)?;
+                    }
+                    admit(write, index, discovery, is_rehearsed, &leave)
+                };
+                in_proportion_to(work, admit).map(|is_in_doubt| {
                     if is_in_doubt || !is_rehearsed && rehearsal::depends_on_source(write, catalog, target, index) {
                         may_grow.insert(index.id);
                     }

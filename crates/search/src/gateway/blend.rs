@@ -39,6 +39,11 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// The value of a feature whose code is the mean of all documents' codes.
     pub(super) async fn typical_value(&self, id: FieldId, name: &str) -> Result<f32, Error> {
+        if self.groups.hides_documents() {
+            let reason =
+                "[rank_feature] without a [pivot] tells of all documents, so it is refused to an API key with a filter";
+            return Err(epochal_model::ErrorKind::Forbidden.because(reason));
+        }
         let term = Term::new(id, name.as_bytes());
         let codes = self.count_of(id, Term::objects_with(term.as_bytes()));
         let ((sum, _), (holders, _)) = futures::future::try_join(codes, self.count_of(id, term)).await?;

@@ -41,6 +41,17 @@ impl<'a> Projection<'a> {
         })
     }
 
+    /// Whether it lets through all that a source may have under this key.
+    pub fn keeps_whole(&self, key: &str) -> bool {
+        match &self.0 {
+            Plan::All => true,
+            Plan::Nothing => false,
+            Plan::Paths { includes, excludes } => Paths { includes: includes.root(), excludes: excludes.root() }
+                .inside(key)
+                .is_some_and(|inside| inside.includes.is_none() && inside.excludes.is_none()),
+        }
+    }
+
     /// Appends what the filter lets through of a valid source. Values that it keeps whole keep their exact text.
     pub fn apply(&self, source: &[u8], out: &mut Vec<u8>) {
         match &self.0 {
