@@ -12,6 +12,8 @@ use futures::future::try_join_all;
 
 /// Merging makes a copy, in a buffer that grows by doubling.
 const COPIES_IN_A_MERGE: usize = 3;
+/// Each reply is merged with all the buckets so far, and so many take about a millisecond.
+const BYTES_OF_A_LONG_MERGE: usize = 256 << 10;
 
 pub enum Outcome {
     Found(Found),
@@ -57,6 +59,9 @@ impl<G: Groups> Searcher<'_, G> {
                         is_cut_short |= results.count >= limit;
                         self.take_note(plan, group, &results)?;
                         merged.add(*results)?;
+                        if merged.bytes_of_buckets() > BYTES_OF_A_LONG_MERGE {
+                            Box::pin(self.groups.give_way()).await?;
+                        }
                     }
                     Reply::Declined(statistics) => return Ok(Some(Outcome::Declined(statistics))),
                     _ => return Err(unexpected(group)),
@@ -123,7 +128,11 @@ impl<'a> Merged<'a> {
     }
 
     fn bytes(&self) -> usize {
-        size_of_val(&self.named[..]) + self.hits.bytes() + self.buckets.iter().map(Buckets::bytes).sum::<usize>()
+        size_of_val(&self.named[..]) + self.hits.bytes() + self.bytes_of_buckets()
+    }
+
+    fn bytes_of_buckets(&self) -> usize {
+        self.buckets.iter().map(Buckets::bytes).sum()
     }
 
     /// There are at least so many matches, and no more unless some pass reached its limit.

@@ -295,6 +295,8 @@ pub struct Traffic {
     pub scanned: usize,
     /// Documents that were read for phrases.
     pub read: usize,
+    /// How often the gateway let other work run.
+    pub pauses: usize,
     /// Those that it took.
     pub shortcuts: BTreeSet<Shortcut>,
 }
@@ -353,6 +355,11 @@ impl Groups for Wire<'_> {
 
     fn account(&self) -> &Account {
         &self.on_gateway
+    }
+
+    async fn give_way(&self) -> Result<(), Error> {
+        self.traffic.lock().pauses += 1;
+        Ok(())
     }
 
     fn has_covering_lists(&self) -> bool {

@@ -42,6 +42,29 @@ fn facets_over_common_words_are_exact_at_every_epoch() {
     }
 }
 
+#[test]
+fn a_search_can_be_stopped_between_two_merges_of_many_buckets() {
+    World::run(0, async |world| {
+        let fields = vec![field(0, Text, true, false), field(1, Keyword, false, true)];
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 3, 16, 200_000).await;
+        let listing = |number: usize| {
+            let categories = (0..400).map(|place| Value::Keyword(format!("{number:0100}{place}")));
+            (number.to_string(), Some(vec![vec![Value::Keyword(WORDS[number % 3].into())], categories.collect()]))
+        };
+        cluster.write((0..30).map(listing).collect(), false).await;
+        let should = WORDS.map(|word| Query::Term(TITLE, word.into())).into();
+        let facet = TermsAggregation { field: CATEGORY, size: 10, min_count: 1, order: BucketOrder::CountDescending };
+        let search = Search {
+            query: Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }),
+            sort: vec![SortKey::new(SortBy::Score, true)],
+            aggregations: vec![Aggregation::Terms(facet)],
+            ..search(&mut Random::new(0, 1))
+        };
+        let (_, traffic) = cluster.check(crate::Limits::NORMAL, epochal_model::Epoch(1), &search).await;
+        assert!(traffic.pauses >= 2, "{}", traffic.pauses);
+    });
+}
+
 /// Each round has some categories that the others lack.
 fn document(rng: &mut Rng, round: usize) -> Vec<Vec<Value>> {
     let keyword = |text: String| Value::Keyword(text);
