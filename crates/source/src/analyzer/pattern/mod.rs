@@ -19,6 +19,7 @@ pub(super) use java::Group;
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson::{self, NFA, pikevm::PikeVM};
 use regex_automata::{Anchored, Input};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -31,6 +32,8 @@ pub const MAX_BYTES_OF_AUTOMATA: usize = 32 << 20;
 const MIN_COUNTED_BYTES: usize = 16 << 10;
 /// So many are kept whatever they take, since a cluster may be from before that limit.
 const MIN_KEPT_AUTOMATA: usize = 128;
+/// How many a thread remembers.
+const MAX_OF_A_THREAD: usize = 32;
 
 const START_COST: usize = 6;
 const STEP_COST: usize = 3;
@@ -122,9 +125,20 @@ impl Regex {
         Ok((pattern, groups))
     }
 
-    /// For a pattern that has been [translated](Self::translate).
+    /// For a pattern that has been [translated](Self::translate). A filter asks for each word, and does not pay for that,
+    /// so each thread remembers its latest and takes no lock for those.
     pub fn of(rules: AnalysisRules, pattern: &str) -> Arc<Regex> {
-        Regex::find_or_build((rules, pattern.into()), |automata, key, regex| automata.keep(key, regex.clone()))
+        thread_local!(static LATEST: RefCell<Vec<(Key, Weak<Regex>)>> = const { RefCell::new(Vec::new()) });
+        LATEST.with_borrow_mut(|latest| {
+            let known = latest.iter().find(|(key, _)| key.0 == rules && key.1 == pattern);
+            known.and_then(|(_, regex)| regex.upgrade()).unwrap_or_else(|| {
+                let key = (rules, pattern.to_owned());
+                let regex = Regex::find_or_build(key.clone(), |automata, key, regex| automata.keep(key, regex.clone()));
+                latest.truncate(MAX_OF_A_THREAD - 1);
+                latest.insert(0, (key, Arc::downgrade(&regex)));
+                regex
+            })
+        })
     }
 
     /// Whether [`Regex::of`] can be given a pattern that was translated for other rules.
@@ -322,6 +336,17 @@ pub(super) fn replacements(
         each(found, &new)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_pattern_that_is_in_use_is_found_without_the_lock_that_all_threads_share() {
+    let (sender, found) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let first = Regex::of(AnalysisRules::V8, "oak");
+        let _locked = Automata::lock();
+        sender.send(Arc::ptr_eq(&first, &Regex::of(AnalysisRules::V8, "oak")))
+    });
+    assert_eq!(found.recv_timeout(std::time::Duration::from_secs(120)), Ok(true));
 }
 
 #[test]
