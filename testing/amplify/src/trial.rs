@@ -6,7 +6,7 @@ use crate::watch::{Watch, bystanders_write};
 use crate::{Cli, Limits};
 use anyhow::{Context, Result, anyhow, ensure};
 use harness::http::Connection;
-use harness::launched::Cluster;
+use harness::launched::{Cluster, Node as Process};
 use referee::http::{Node, Request, Response};
 use serde::Deserialize;
 use std::path::Path;
@@ -19,6 +19,7 @@ const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
+const MAX_SETTLING_TIME: Duration = Duration::from_secs(300);
 const MAX_SLOWINGS: usize = 3;
 const FURTHER_PAGES: usize = 2;
 /// A script may have a million iterations.
@@ -124,8 +125,9 @@ impl Trial<'_> {
             let answer = self.exchange(shot, &filled(&shot.request, ROUNDS, &rounds.to_string()));
             answer.inspect_err(|finding| self.blame(finding)).is_ok_and(|answer| !answer.has_refused_script)
         };
-        let doublings = std::iter::successors(Some(1), |rounds| Some(2 * rounds));
-        let tries = doublings.take_while(|&rounds| rounds < MAX_ROUNDS && began.elapsed() < MAX_GROWING_TIME);
+        let doublings =
+            std::iter::successors(Some(1), |&rounds| (rounds < MAX_ROUNDS).then(|| MAX_ROUNDS.min(2 * rounds)));
+        let tries = doublings.take_while(|_| began.elapsed() < MAX_GROWING_TIME);
         tries.take_while(is_taken).last().unwrap_or(1)
     }
 
@@ -143,12 +145,57 @@ impl Trial<'_> {
         }
         if shot.request.body.contains(ROUNDS) {
             let rounds = self.most_rounds(shot);
+            // A script that is refused uses up all of its budget, which the one that is taken need not.
+            let refused = filled(&shot.request, ROUNDS, &MAX_ROUNDS.to_string());
             fill(shot, ROUNDS, &rounds.to_string());
+            shot.sequels.push(refused);
         }
     }
 
-    /// Sends all the copies at once, and tells how the slowest fared.
+    /// Sends it, and tells how its slowest copy fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
+        let mut answers = self.send_copies(shot, summary);
+        let has_timed_out = |answers: &[Answer]| shot.kind.only_reads && answers.iter().any(Answer::has_timed_out);
+        if !has_timed_out(&answers) {
+            return describe_slowest(&answers);
+        }
+        let was_reissuing = self.is_reissuing();
+        // The wait stays in any case, so that the next request meets the same cluster.
+        let mut stays_busy = !self.comes_to_rest() && !self.cli.allow_busy;
+        // The reissues and flushes for earlier writes keep the nodes busy too, so the read is then judged on a cluster at rest.
+        if stays_busy
+            && (was_reissuing || self.is_reissuing() || self.rests(Process::cpu_time_of_workers))
+            && self.settles()
+        {
+            println!("the nodes were busy with earlier writes, so the {} is sent again", shot.kind.name);
+            answers = self.send_copies(shot, summary);
+            stays_busy = !self.comes_to_rest();
+        }
+        if stays_busy {
+            self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
+        }
+        describe_slowest(&answers)
+    }
+
+    fn is_reissuing(&self) -> bool {
+        let status = succeed(&self.gateways[0], &Request::new("GET", "/_epochal/status?timeout=20s", "")).ok();
+        let status: serde_json::Value = status.and_then(|it| serde_json::from_slice(&it.body).ok()).unwrap_or_default();
+        status["split_terms"].as_array().into_iter().flatten().any(|split| split["reissuing"] == true)
+    }
+
+    /// Whether the reissues end, and the nodes then come to rest.
+    fn settles(&self) -> bool {
+        let began = Instant::now();
+        while began.elapsed() < MAX_SETTLING_TIME {
+            if self.rests(Process::cpu_time) && !self.is_reissuing() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Sends all the copies at once.
+    fn send_copies(&self, shot: &Shot, summary: &mut Summary) -> Vec<Answer> {
         let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).unwrap_or_default();
         let answers: Vec<Answer> = std::thread::scope(|scope| {
             let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
@@ -157,12 +204,7 @@ impl Trial<'_> {
         for answer in &answers {
             summary.note_answer(shot.kind.name, answer.status, answer.bytes);
         }
-        let has_timed_out = shot.kind.only_reads && answers.iter().any(Answer::has_timed_out);
-        // The wait stays in any case, so that the next request meets the same cluster.
-        if has_timed_out && !self.comes_to_rest() && !self.cli.allow_busy {
-            self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
-        }
-        describe_slowest(&answers)
+        answers
     }
 
     /// Sends one copy, and then its sequels. If it begins a scroll, those are some further pages.
@@ -223,27 +265,26 @@ impl Trial<'_> {
     /// On a machine so slow that the bystander alone keeps a new cluster from resting, no cluster could pass. So there,
     /// and only there, it is given a longer pause before the first case. What counts as rest is the same everywhere.
     fn fit_bystander(&self) {
-        let cpu_times = || self.cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
-        let rests = |_: &u8| {
-            let before: Vec<Duration> = cpu_times().collect();
-            std::thread::sleep(REST);
-            cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2)
-        };
         for _ in 0..MAX_SLOWINGS {
-            if (0..7).filter(rests).count() > 3 {
+            if (0..7).filter(|_| self.rests(Process::cpu_time)).count() > 3 {
                 return;
             }
             println!("the bystander alone takes half a core, so it pauses for {:?}", self.watch.slow_bystander());
         }
     }
 
+    /// Watches the nodes for one [`REST`].
+    fn rests(&self, cpu_time: fn(&Process) -> Option<Duration>) -> bool {
+        let cpu_times = || self.cluster.nodes.iter().map(|node| cpu_time(node).unwrap_or_default());
+        let before: Vec<Duration> = cpu_times().collect();
+        std::thread::sleep(REST);
+        cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2)
+    }
+
     fn comes_to_rest(&self) -> bool {
         let began = Instant::now();
-        let cpu_times = || self.cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
         while began.elapsed() < self.limits.overrun {
-            let before: Vec<Duration> = cpu_times().collect();
-            std::thread::sleep(REST);
-            if cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2) {
+            if self.rests(Process::cpu_time) {
                 return true;
             }
         }

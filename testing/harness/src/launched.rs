@@ -95,11 +95,14 @@ impl Node {
 
     /// What all its threads have used so far, unless it has ended.
     pub fn cpu_time(&self) -> Option<Duration> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        // `utime` and `stime`, counted from the end of the command's name, which may hold spaces.
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
-        Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
+        cpu_time_in(&fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?)
+    }
+
+    /// The same for those of its present threads that serve requests, and do not flush or merge.
+    pub fn cpu_time_of_workers(&self) -> Option<Duration> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).ok()?.flatten();
+        let stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+        stats.filter(|stat| stat.contains("(worker)")).map(|stat| cpu_time_in(&stat)).sum()
     }
 
     /// `None` if the process has ended, even if nobody has reaped it.
@@ -108,6 +111,13 @@ impl Node {
         let kibibytes = status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?;
         Some(kibibytes.parse::<u64>().ok()? * 1024)
     }
+}
+
+fn cpu_time_in(stat: &str) -> Option<Duration> {
+    // `utime` and `stime`, counted from the end of the command's name, which may hold spaces.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
 }
 
 /// Files come and go meanwhile, and those that have gone count as nothing.
