@@ -57,3 +57,15 @@ The test is `a_flood_that_passes_for_light_by_its_shapes_does_not_hold_up_its_ow
 | **The same, but the bar is lowered instead** | 0.09, 0.15 and 0.12 |
 
 **What is left.** A replica must have run one pass of a shape within the last few seconds. So the reproducer's first cheap search still waits with the flood, for 2.5 and 3.3 s in two runs of the first form. The script therefore stays among the open ones.
+
+## Ordering new shapes by their loads
+
+The script now also judges the slowest cheap search, which is the first. The line of light shapes goes by a step's arrival plus its shape's load, and a flood's shapes have many steps each. So the load was given more weight.
+
+| Weight of the load | The slowest cheap search in each run, on six quiet cores, in s |
+| --- | --- |
+| 1, as it is | 2.40, 1.68, 1.92 and 1.87 |
+| The number of shapes, as in fair queuing | 2.50, 1.97 and 2.10 |
+| 5,000, so that nearly only the load counts | 1.43, 1.19, 1.72, 1.00 and 0.63 |
+
+At another gateway it took 0.24 to 0.55 s. The last row is no cure, and would let new shapes starve a steady one that is not cheap. So it was taken out again. A cure needs a pass's cost before it has run.

@@ -8,7 +8,22 @@ Three nodes share one core, beside 120 clients with costly searches and 900 with
 A profile gave most of the core to counting and merging buckets, on 10 to 27 threads in each quarter of a second. A node's large requests and long steps run beside its workers, at the same priority.
 So each commit of the coordinator took 0.4 to 1.4 s, an epoch took up to 5 s to be seen, and in one run the leader was lost. A gateway takes time without progress for a stall, and in that run refused no write at all.
 
-## What was weighed
+## What was tried
+
+Large reads got turns of their own, apart from the bulks', and a node's long steps got one limit for all of its replicas. Each row is one run of the script on a release build.
+
+| Threads for large reads, and for long steps | Longest time without an acknowledgement | Acknowledged | Unknown outcomes |
+| --- | --: | --: | --: |
+| 16 and 8, as before | 6.6 s | 2,925 | 3,090 |
+| 2 and 2 | 9.9 s | 2,733 | 2,741 |
+| 1 and 1 | 5.7 s | 2,366 | 2,473 |
+| 1 and 1, under a profiler | 26.3 s | 1 | 4,072 |
+| As before, but without any search | 7.7 s | 14,272 | 0 |
+
+So that was taken out again. The profile gave three fifths of the core to merging buckets, [also for searches whose time was up](v8-k55-merging-buckets-outlasted-the-timeout.md).
+The last row shows a second cause. Its gap had only 429s, so it is probably the pace that `--memory` sets, which a burst overdraws by seconds.
+
+## What else was weighed
 
 None of these was built.
 

@@ -37,13 +37,14 @@ def body(c):
         return say("nothing is shown: the listings were not written in time")
     numbers = itertools.count()
     with flood(c, lambda: shaped(next(numbers))) as theirs, ThreadPoolExecutor() as pool:
-        (ours, wait), (control, control_wait) = pool.map(lambda via: look(c, CHEAP, via, SECONDS), ("a1", "c1"))
+        (ours, waits), (control, control_waits) = pool.map(lambda via: look(c, CHEAP, via, SECONDS, list), ("a1", "c1"))
+    wait, control_wait = map(statistics.median_high, (waits, control_waits))
     say(f"the flood got {dict(theirs)}")
     say(f"cheap searches got {dict(ours)} in {wait:.2f} s at its gateway, and {dict(control)} in {control_wait:.2f} s at another")
     if set(control) != {200} or control_wait > LONG_WAIT:
         return say("nothing is shown: the control was slow or refused too")
-    is_held_up = wait > max(LONG_WAIT, 3 * control_wait)
-    return (is_held_up or ours[429]) and f"cheap searches took {wait:.2f} s at the median, and {ours[429]} were refused"
+    is_held_up = wait > max(LONG_WAIT, 3 * control_wait) or max(waits) > max(LONG_WAIT, 3 * max(control_waits))
+    return (is_held_up or ours[429]) and f"cheap searches took {wait:.2f} s at the median and {max(waits):.2f} s at most, and {ours[429]} were refused"
 
 
 Cluster(27660).attack(body)

@@ -1,5 +1,5 @@
 """What the floods of costly searches share: the listings, the flood and a bystander."""
-import collections, contextlib, threading
+import collections, contextlib, statistics, threading
 from rig import *
 
 DOCUMENTS, CLIENTS, SECONDS = 40_000, 120, 8
@@ -15,15 +15,15 @@ def fill(c):
         yield until(lambda: c.ask("POST", "/shop/_bulk?timeout=30s&filter_path=errors", lines)[0] == 200, 30)
 
 
-def look(c, search, via, seconds):
-    """Sends one search after another. Returns how often each status came, and the median of their times."""
+def look(c, search, via, seconds, summary=statistics.median_high):
+    """Sends one search after another. Returns how often each status came, and a summary of their times."""
     end, statuses, times = time.time() + seconds, collections.Counter(), []
     while not times or time.time() < end:
         began = time.time()
         statuses[c.ask("GET", f"{search}&timeout=5s", via=via)[0]] += 1
         times.append(time.time() - began)
         time.sleep(0.02)
-    return statuses, sorted(times)[len(times) // 2]
+    return statuses, summary(times)
 
 
 @contextlib.contextmanager
