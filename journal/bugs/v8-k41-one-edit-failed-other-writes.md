@@ -30,5 +30,4 @@ On a quiet cluster the edit takes some seconds more. A keyed write that is new t
 
 ## What is left
 
-A write that comes just after the lull still waits for the whole edit. A new leader knows of no earlier writes. And a document that has once been indexed at that size is edited without a lull, or it could never be
-shortened or deleted on a busy cluster. That is open, as `testing/reproducers/second_outgrown_edit_fails_other_writes.py`.
+A write that comes just after the lull still waits for the whole edit. A new leader knows of no earlier writes. Later edits of the document had [a fix of their own](v8-k41-a-second-edit-failed-other-writes.md).

@@ -24,9 +24,24 @@ Seed 52091 ran on a release build of `3cedff68` and six cores, beside a machine 
 | --- | --- | --- |
 | 1 | Searches were answered late | [Fixed](../bugs/v8-exists-took-quadratic-time.md) |
 | 3 | The nodes stayed busy for 10 s after a timeout | It did not come back in two replays. One of those had split a hot term of all 30,000 documents, so reissues are the likely cause. |
-| 25 | A bulk of 15 MB, into 165 multi-fields, held the watermark for 2 s | Open, as part of [E6](../bugs/e6-a-bulk-holds-up-other-writes.md) |
-| 27 | The nodes stayed busy for 10 s after a timeout | Not replayed |
-| 28 | A bulk of 13 KB to 256 new indexes of 500 fields took a node past its `--memory` | Open, as `testing/reproducers/small_bulk_to_many_wide_indexes_passes_memory.py`. `bb576157` has it too. A profile of page faults showed only small allocations, and no fix was tried. |
+| 25 | A bulk of 15 MB, into 165 multi-fields, held the watermark for 2 s | [Fixed](../bugs/v8-a-multiplied-bulk-earned-by-its-bytes.md) |
+| 27 | The nodes stayed busy for 10 s after a timeout | [Reissues](#reissues-passed-for-work-after-a-timeout) |
+| 28 | A bulk of 13 KB to 256 new indexes of 500 fields took a node past its `--memory` | [Fixed](../bugs/v8-a-small-bulk-to-many-wide-indexes-passed-memory.md) |
 
 The 266 inputs that are written by hand ran once, before the fix of K40. None held the watermark for over 1 s or failed the bystander, so the two of K81 did not come back.
 After six the nodes were still busy 10 s later, though each had been answered at once, and that was not traced. One more, half a surrogate, got a 200 where the list expects a 400.
+
+They ran again on `dd2593c4` and six quiet cores. No node stayed busy for over 7.3 s, and the watermark stood for 1.0 s at most. Only the surrogate was found, and there the list was wrong: the manual takes one in a value.
+The list now expects a 400 for one in a field's name, and sends the old input as a valid one.
+
+## Reissues passed for work after a timeout
+
+Case 27 came back in one of four replays. Its shop's five common terms were being reissued from before the search. In a replay that stayed busy for 7 s, the workers fell from four cores to under one
+at the timeout, and the threads that flush and apply kept nearly two. So the check blamed a read for what earlier writes had caused.
+
+To leave those threads out would have missed exports and feeds, which use them. So if reissues were under way, or the workers are at rest, `amplify` waits until all is quiet, sends the read again, and judges that by the same limit.
+Work that does not end is a finding too. The second condition came from case 28, where a timeout followed the bulk to 256 wide indexes, which were then being flushed.
+
+## A second reading of the generator
+
+Nothing that `bb576157` sent or judged has gone. Two things were lost within the changes, and are back: a script was no longer sent with over 524,288 rounds, and one that is refused no longer came from many clients at once.

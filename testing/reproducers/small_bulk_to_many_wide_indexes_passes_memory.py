@@ -2,7 +2,7 @@
 """A bulk of 13 KB, with one word for each of 256 new indexes, takes a node past its `--memory` if their template has 500 multi-fields.
 
 Promised (contract, Failures; docs/sizing.md): no request takes a node down, and a node keeps within `--memory`.
-Cause: not proved. It is some 15 KB for each field of each index, in small allocations, so probably the columns of new memtables.
+Cause: each field took 2 KB or more for its column in every group's new memtable, and nobody paid for that.
 `amplify --seed 52091 --first 28 --cases 1` found it.
 Control: the same bulk to indexes without the template.
 """

@@ -21,7 +21,7 @@ pub const MAX_GROWN_COST: u64 = 2 * MAX_DOCUMENT_COST;
 /// The most that a write may make an outgrown document cost. Every later write waits for it, as for the largest bulk.
 pub const MAX_OUTGROWN_COST: u64 = 4_000_000_000;
 /// The same while other clients are writing. One thread does all of it, and their writes must not time out meanwhile.
-const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = 840_000_000;
+pub const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = 840_000_000;
 /// The largest source.
 pub const MAX_SOURCE_BYTES: usize = 16 << 20;
 /// The allowances of an epoch's batches, not counting its first.
@@ -63,6 +63,8 @@ pub struct Grant {
     pub max_draw: u64,
     /// Only a grant that has this may write an [outgrown](MAX_GROWN_COST) document, and make it cost so much.
     pub outgrown: Since<7, Option<u64>>,
+    /// Whether such a document is held to [`MAX_OUTGROWN_COST_BESIDE_WRITES`], even if it has been indexed at a greater size.
+    pub is_beside_writes: Since<9, bool>,
 }
 
 impl Grant {
@@ -70,12 +72,18 @@ impl Grant {
     /// coordinator lets only one such be under way.
     pub fn for_any_write(memory: usize) -> Grant {
         let outgrown = (Quota::Amplified.of(memory) as u64).clamp(MAX_GROWN_COST, MAX_OUTGROWN_COST);
-        Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown: Since(Some(outgrown)) }
+        Grant {
+            allowance: 2 * MAX_DOCUMENT_COST,
+            max_draw: MAX_DRAW,
+            outgrown: Since(Some(outgrown)),
+            ..Grant::default()
+        }
     }
 
     /// The same, but for no document that would keep other clients' writes waiting for too long.
     pub fn beside_writes(self) -> Grant {
-        Grant { outgrown: Since(self.outgrown.0.map(|cost| cost.min(MAX_OUTGROWN_COST_BESIDE_WRITES))), ..self }
+        let outgrown = Since(self.outgrown.0.map(|cost| cost.min(MAX_OUTGROWN_COST_BESIDE_WRITES)));
+        Grant { outgrown, is_beside_writes: Since(true), ..self }
     }
 
     /// The same, for the portion with an [outlier](is_outlier).
@@ -162,7 +170,10 @@ pub fn grants_by(
     let of_small_body = of_largest_body.min(Quota::Amplified.of(memory) as u64);
     let bytes: usize = portions.iter().map(|portion| portion.bytes).sum();
     let in_good_time = MAX_ALLOWANCE_PER_THREAD.saturating_mul(threads.max(2) as u64);
-    let max_total = (ALLOWANCE_PER_BYTE * bytes as u64).clamp(of_small_body.min(in_good_time), of_largest_body);
+    // Bytes earn more only so that ordinary documents fit. Those that their mapping multiplies would not fit anyway.
+    let is_multiplied = matches!(estimate, Estimate::PerByte(_)) && estimate.is_amplified();
+    let of_bytes = if is_multiplied { 0 } else { ALLOWANCE_PER_BYTE * bytes as u64 };
+    let max_total = of_bytes.clamp(of_small_body.min(in_good_time), of_largest_body);
     // A write that comes alone cannot be made smaller, so it must do for any document.
     let max_draw = match portions {
         [Portion { items: 1, .. }] => MAX_DRAW,
@@ -267,7 +278,12 @@ pub fn too_far_outgrown(granted: u64) -> Error {
     ErrorKind::BadDocument.because(format!("{OUTGROWN} {limit}; shorten their values, or reindex it into fewer fields"))
 }
 
-/// Whether it is [`too_far_outgrown`].
+/// The same for one that the cluster has borne at that size, and that is refused only [beside writes](Grant::is_beside_writes).
+pub fn too_far_outgrown_beside_writes() -> Error {
+    ErrorKind::BadDocument.because(format!("{OUTGROWN} a cluster that takes other writes"))
+}
+
+/// Whether it is either of those.
 pub fn is_too_far_outgrown(error: &Error) -> bool {
     error.kind == ErrorKind::BadDocument && error.reason.starts_with(OUTGROWN)
 }
@@ -284,6 +300,15 @@ fn a_bulk_of_ten_megabytes_is_granted_only_what_the_threads_get_through_in_time(
     }
     assert!(total(Estimate::Usual, 160_000, 10 << 18, 16) > 4_000_000_000);
     assert!(total(Estimate::Usual, 50_000, 25_000_000, 2) > ALLOWANCE_PER_BYTE * 100_000_000);
+}
+
+#[test]
+fn a_bulk_that_its_mapping_multiplies_is_granted_no_more_for_being_larger() {
+    let total = |bytes| -> u64 {
+        let portions = [Portion { items: 30_000, bytes }; 4];
+        grants_by(Estimate::PerByte(1000), &portions, 4, 1 << 30, 2).map(|it| it.allowance).sum()
+    };
+    assert_eq!(total(15 << 18), total(5 << 18));
 }
 
 #[test]

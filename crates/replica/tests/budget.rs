@@ -327,3 +327,43 @@ async fn a_copy_is_excused_only_the_fields_that_its_original_was_indexed_in() {
         assert_eq!(partition.apply(&[vec![Item { extras, ..put("a", &codes_and_words()) }]]).outcomes, [[outcome]]);
     }
 }
+
+#[tokio::test]
+async fn beside_writes_a_far_outgrown_document_is_shortened_or_deleted_but_not_indexed_at_its_size_again() {
+    let mut partition = Partition::new(json!({"text": {"type": "text"}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V9);
+    let text = |thousands: usize| json!({"text": "-".repeat(thousands * 1000)});
+    partition.apply(&[vec![put("a", &text(1000)), put("b", &text(1000))]]);
+    let copy = |n| Field { path: "text".into(), ..Field::new(&format!("text.copy{n}"), FieldKind::Text) };
+    widen(&mut partition, (0..160).map(copy));
+
+    let (in_a_lull, beside_writes) = (alone(8192), alone(8192).map(Grant::beside_writes));
+    for (grant, write, outcome) in [
+        (in_a_lull, patch("a", json!({"n": 1})), Ok(2)),
+        (beside_writes, patch("a", json!({"n": 2})), TOO_COSTLY),
+        (beside_writes, patch("a", text(800)), Ok(3)),
+        (in_a_lull, patch("b", json!({"n": 1})), Ok(2)),
+        (beside_writes, item("b", Action::Delete), Ok(3)),
+    ] {
+        partition.grant = grant;
+        assert_eq!(partition.apply(&[vec![write]]).outcomes, [[outcome]]);
+    }
+}
+
+#[tokio::test]
+async fn the_deletion_of_an_outgrown_document_takes_back_the_same_postings_without_reading_its_numbers() {
+    let digest = async |version| {
+        let copies = json!({"wide": {"type": "double"}, "word": {"type": "keyword"}});
+        let number = json!({"type": "long", "fields": copies, "copy_to": "all"});
+        let mut partition =
+            Partition::new(json!({"text": {"type": "text"}, "all": {"type": "text"}, "n": number})).await;
+        partition.head.cluster_version = Since(version);
+        partition.apply(&[vec![put("a", &json!({"text": "-".repeat(1_000_000) + " oak"}))]]);
+        let copy = |n| Field { path: "text".into(), ..Field::new(&format!("text.copy{n}"), FieldKind::Text) };
+        widen(&mut partition, (0..125).map(copy));
+        partition.grant = alone(8192);
+        assert_eq!(partition.apply(&[vec![patch("a", json!({"n": [1, 2]}))]]).outcomes, [[Ok(2)]]);
+        partition.apply(&[vec![item("a", Action::Delete)]]).digest
+    };
+    assert_eq!(digest(ClusterVersion::V8).await, digest(ClusterVersion::V9).await);
+}

@@ -83,10 +83,10 @@ impl Place {
     }
 }
 
-/// The values of one column, by row.
+/// The values of one column, by row. It starts without spare room, since a node may hold a million that have one value each.
 pub struct Column {
     pub key: ColumnKey,
-    pub keywords: Interner<()>,
+    pub keywords: Interner<(), 4>,
     pub values: Vec<i64>,
     /// One for each value.
     parities: Vec<u8>,
@@ -107,7 +107,7 @@ pub struct Column {
 impl Column {
     pub fn new(key: ColumnKey) -> Column {
         let keywords = Interner::default();
-        let values = Vec::with_capacity(256);
+        let values = Vec::new();
         let starts = Vec::new();
         Column {
             key,
@@ -340,4 +340,14 @@ fn a_column_that_turns_sparse_keeps_its_values_and_stays_small() {
         assert_eq!(column.is_multi_valued(), rows.len() > 1);
         assert!(column.bytes() < 100, "{}", column.bytes());
     }
+}
+
+#[test]
+fn a_column_of_one_value_takes_little_memory() {
+    let mut column = Column::new(ColumnKey::Expiry);
+    column.push(0, 7);
+    column.note_shape(1);
+    let of_shapes = column.shapes.capacity() * size_of_val(&column.shapes[0]);
+    let of_values = column.values.capacity() * size_of::<i64>() + column.parities.capacity();
+    assert!(size_of::<Column>() + of_shapes + of_values < 640, "{of_shapes} and {of_values}");
 }

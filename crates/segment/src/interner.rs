@@ -57,9 +57,9 @@ pub fn is_whole(text: &Text) -> bool {
     usize::from(text[Head::BYTES]) <= Head::BYTES
 }
 
-/// Gives each distinct string the next id, and a value.
+/// Gives each distinct string the next id, and a value. The first makes room for half of `MIN_SLOTS`, which is a power of two.
 #[derive(Default)]
-pub struct Interner<T> {
+pub struct Interner<T, const MIN_SLOTS: usize = 256> {
     /// Open addressing. A slot holds the top half of a hash, a bit of parity and an id plus one, or zero.
     slots: Vec<u64>,
     entries: Vec<Entry<T>>,
@@ -69,7 +69,6 @@ pub struct Interner<T> {
     parities: Vec<u8>,
 }
 
-const MIN_SLOTS: usize = 256;
 const PARITY_BIT: u32 = 31;
 
 /// Of a slot that is not empty.
@@ -95,11 +94,11 @@ fn text_of(head: Head) -> Text {
     *head.to_bytes().first_chunk().expect("a head has more bytes")
 }
 
-impl<T: Clone + Default> Interner<T> {
+impl<T: Clone + Default, const MIN_SLOTS: usize> Interner<T, MIN_SLOTS> {
     /// A copy that can take so many more strings without growing, unless this can.
-    pub fn enlarged(&self, more: usize) -> Option<Interner<T>> {
+    pub fn enlarged(&self, more: usize) -> Option<Self> {
         let len = self.len() + more;
-        (len > self.entries.capacity() || slots_for(len) > self.slots.len()).then(|| {
+        (len > self.entries.capacity() || Self::slots_for(len) > self.slots.len()).then(|| {
             let mut entries = Vec::with_capacity(len + self.len());
             entries.extend_from_slice(&self.entries);
             Interner {
@@ -234,7 +233,7 @@ impl<T: Clone + Default> Interner<T> {
     /// The slots, spread out for so many entries. They are in the order of their hashes, so this reads and writes memory
     /// in sequence.
     fn rehashed(&self, entries: usize) -> Vec<u64> {
-        let mut larger = Interner::<T> { slots: vec![0; slots_for(entries)], ..Interner::default() };
+        let mut larger = Self { slots: vec![0; Self::slots_for(entries)], ..Interner::default() };
         for &slot in self.slots.iter().filter(|&&slot| slot != 0) {
             ensure_intact(is_even(slot), "a slot of a dictionary");
             if let Err(free) = larger.search(slot, |_| false) {
@@ -243,8 +242,8 @@ impl<T: Clone + Default> Interner<T> {
         }
         larger.slots
     }
-}
 
-fn slots_for(entries: usize) -> usize {
-    (entries * 2).next_power_of_two().max(MIN_SLOTS)
+    fn slots_for(entries: usize) -> usize {
+        (entries * 2).next_power_of_two().max(MIN_SLOTS)
+    }
 }

@@ -127,6 +127,18 @@ fn an_edit_that_would_outlast_other_writes_waits_until_nobody_writes_and_is_appl
     });
 }
 
+#[test]
+fn such_an_edit_waits_too_once_its_document_has_been_indexed_at_that_size_and_a_deletion_does_not() {
+    Simulation::run(0, shape(1), async |Simulation { cluster, .. }| {
+        outgrow(cluster, 150).await;
+        let edit = |write, key| edit(cluster, 0, write, key, 30 * SECOND);
+        assert_eq!(edit(patch("1"), b"1").await, Ok(2));
+        assert_eq!(beside_writes(cluster, edit(patch("1"), b"2")).await, Err(ErrorKind::Overloaded));
+        assert_eq!(edit(patch("1"), b"2").await, Ok(3));
+        assert_eq!(beside_writes(cluster, edit(write("1", Action::Delete), b"3")).await, Ok(4));
+    });
+}
+
 /// Writes the document `1`, and then gives its field so many more.
 async fn outgrow(cluster: &Cluster, copies: usize) {
     let text = |name: &str| Field { name: name.into(), ..Field::new("title", FieldKind::Text) };

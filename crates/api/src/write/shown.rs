@@ -20,7 +20,7 @@ impl Filters {
         self.0.extend(filter.filter(|filter| **filter != SourceFilter::All).map(|filter| (place, filter)));
     }
 
-    /// Adds the filters of the mappings. `names` are the indexes as the writes gave them.
+    /// Adds the filters of the mappings, before cluster version 9. `names` are the indexes as the writes gave them.
     pub fn add_mappings<'a>(
         &mut self,
         gateway: &Gateway,
@@ -31,7 +31,9 @@ impl Filters {
         for (place, (name, outcome)) in names.into_iter().zip(outcomes).enumerate().filter(|it| it.1.1.shown.is_some())
         {
             let name = outcome.aliased.as_deref().unwrap_or(name);
-            let filter = known.entry(name.to_owned()).or_insert_with(|| gateway.source_filter_of(name).map(Arc::new));
+            let filter = known
+                .entry(name.to_owned())
+                .or_insert_with(|| gateway.source_filter_of(name, outcome.epoch).map(Arc::new));
             outcome.shown.take_if(|_| filter.as_deref() == Some(&SourceFilter::Nothing));
             self.add(place, filter.clone());
         }

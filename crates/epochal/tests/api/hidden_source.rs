@@ -46,3 +46,16 @@ fn inner_hits_and_updates_show_only_what_the_mapping_does() {
         assert_eq!(answer["items"][0]["update"]["get"]["_source"], whole);
     }
 }
+
+#[test]
+fn the_retry_of_an_update_shows_the_same_after_its_index_has_gone_or_been_made_anew() {
+    let (_server, client) = with_source(json!({"excludes": ["cost", "parts"]}));
+    let keyed = client.with_header("Idempotency-Key", "one");
+    let shown =
+        || keyed.post("/shop/_update/1?_source=true", json!({"doc": {"price": 6}})).ok()["get"]["_source"].take();
+    assert_eq!(shown(), json!({"price": 6}));
+    client.delete("/shop").ok();
+    assert_eq!(shown(), json!({"price": 6}));
+    client.put("/shop", json!({"mappings": {"_source": {"excludes": ["price"]}}})).ok();
+    assert_eq!(shown(), json!({"price": 6}));
+}

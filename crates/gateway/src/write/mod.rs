@@ -36,7 +36,7 @@ use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::Roster;
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
@@ -190,7 +190,7 @@ impl Gateway {
         for which in [second, Try::Last] {
             // The key has the failure for its result. A retry finds that again, and so comes to the next key too.
             let (again, next_key) = match which {
-                Try::Last if which.grant(self.memory()) == second.grant(self.memory()) => break,
+                Try::Last if !second.may_have_lacked_a_lull(&outcomes, self.memory()) => break,
                 Try::Last => (no_room::last_try(&first, &outcomes), key.map(IdempotencyKey::for_last_try)),
                 _ => (no_room::second_try(&first, &outcomes), keyed.as_ref().map(|it| it.key.for_second_try())),
             };
@@ -204,8 +204,12 @@ impl Gateway {
     }
 
     /// What an index's mapping shows of a source, by a catalog that is at least as new as this gateway's last write went by.
-    pub fn source_filter_of(&self, name: &str) -> Option<epochal_model::SourceFilter> {
+    /// `None` for a write of an epoch whose partitions have applied that themselves.
+    pub fn source_filter_of(&self, name: &str, epoch: epochal_model::Epoch) -> Option<epochal_model::SourceFilter> {
         let catalog = self.0.watermarks.last_view()?.catalog;
+        if catalog.cluster_version_at(epoch) >= ClusterVersion::V9 {
+            return None;
+        }
         catalog.current().find(|index| index.name == name).map(|index| index.schema.options.0.source.clone())
     }
 

@@ -6,7 +6,7 @@
 
 use crate::write::targets::Targets;
 use epochal_compat::ClusterVersion;
-use epochal_model::cost::{Grant, is_too_far_outgrown};
+use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_writes};
 use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
 use std::collections::BTreeMap;
 
@@ -28,6 +28,13 @@ impl Try {
         let is_copy = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some() || extras.mirrors.0);
         let may_wait = version >= ClusterVersion::V9 && write.action != Action::Reissue && !is_copy;
         if may_wait { Try::SecondBesideWrites } else { Try::Second }
+    }
+
+    /// Whether a last try would allow more than this one, which had these outcomes.
+    pub(super) fn may_have_lacked_a_lull(self, outcomes: &[WriteOutcome], memory: usize) -> bool {
+        let granted = |which: Try| which.grant(memory).and_then(|grant| grant.outgrown.0);
+        let error = outcomes.first().and_then(|first| first.result.as_ref().err());
+        error.is_some_and(|error| granted(self) < granted(Try::Last) || *error == too_far_outgrown_beside_writes())
     }
 
     /// What its first write is granted, at a gateway with this memory budget.

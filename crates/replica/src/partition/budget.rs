@@ -1,7 +1,7 @@
 //! Shares out what one epoch may cost at one partition. [`epochal_model::cost`] has the amounts.
 
 use super::chunks::MAX_CHUNKS;
-use super::prices::{DISTINCT_KEYWORD, FREE_DISTINCT_KEYWORDS};
+use super::prices::{COLUMN, Columns, DISTINCT_KEYWORD, FREE_COLUMNS, FREE_DISTINCT_KEYWORDS};
 use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
 use epochal_model::{Error, ErrorKind};
 
@@ -34,6 +34,11 @@ pub struct Budget {
     /// How many more of those cost nothing.
     free_keywords: usize,
     chunks: usize,
+    /// Those of the widest chunk of the index in hand.
+    widest: Option<Columns>,
+    /// How many more columns cost nothing.
+    free_columns: usize,
+    cost_of_columns: usize,
     /// Only a [speculative](Self::speculative) budget keeps them.
     bills: Option<Vec<Bill>>,
 }
@@ -50,6 +55,8 @@ pub(super) struct Bill {
     /// How many of its keywords were new to their groups' columns. That is known too late to refuse the item, but counts
     /// against the request's later ones.
     pub distinct_keywords: usize,
+    /// Those that it has added count likewise, from cluster version 9.
+    pub columns: Option<Columns>,
 }
 
 #[derive(Clone)]
@@ -59,6 +66,13 @@ struct Request {
     /// What it has taken of the shared part.
     shared_drawn: u64,
     spent: u64,
+}
+
+/// What a [`Grant`] says of outgrown documents.
+#[derive(Clone, Copy)]
+pub(super) struct ForOutgrown {
+    pub granted: u64,
+    pub is_beside_writes: bool,
 }
 
 /// Names a request to its epoch's [`Budget`].
@@ -80,6 +94,9 @@ impl Budget {
             distinct_keywords: 0,
             free_keywords: FREE_DISTINCT_KEYWORDS,
             chunks: 1,
+            widest: None,
+            free_columns: FREE_COLUMNS,
+            cost_of_columns: 0,
             bills: None,
         }
     }
@@ -136,8 +153,9 @@ impl Budget {
     }
 
     /// See [`Grant::outgrown`].
-    pub(super) fn for_outgrown(&self, payer: Payer) -> Option<u64> {
-        self.requests[payer.0].grant.outgrown.0
+    pub(super) fn for_outgrown(&self, payer: Payer) -> Option<ForOutgrown> {
+        let Grant { outgrown, is_beside_writes, .. } = self.requests[payer.0].grant;
+        outgrown.0.map(|granted| ForOutgrown { granted, is_beside_writes: is_beside_writes.0 })
     }
 
     fn affordable(&self, payer: Payer, prepaid: u64) -> u64 {
@@ -158,8 +176,9 @@ impl Budget {
         let free_keywords = bill.distinct_keywords.min(self.free_keywords);
         self.free_keywords -= free_keywords;
         self.distinct_keywords += bill.distinct_keywords;
-        let (payer, cost) =
-            (bill.payer, bill.cost + (DISTINCT_KEYWORD * (bill.distinct_keywords - free_keywords)) as u64);
+        let of_keywords = DISTINCT_KEYWORD * (bill.distinct_keywords - free_keywords);
+        let of_columns = bill.columns.map_or(0, |columns| self.add_columns(columns));
+        let (payer, cost) = (bill.payer, bill.cost + (of_keywords + of_columns) as u64);
 
         let share_left = self.share_left(payer);
         let Request { grant, shared_drawn, spent } = &mut self.requests[payer.0];
@@ -174,6 +193,23 @@ impl Budget {
         self.shared_left -= of_share;
         self.open_left = self.open_left.saturating_sub(drawn - of_share);
         self.patience = self.patience.saturating_sub(cost);
+    }
+
+    /// Gives the cost of those that the epoch did not have yet.
+    fn add_columns(&mut self, columns: Columns) -> usize {
+        let known = self.widest.filter(|widest| widest.index == columns.index).map_or(0, |widest| widest.count);
+        let new = columns.count.saturating_sub(known);
+        self.widest = Some(Columns { count: known + new, ..columns });
+        let free = new.min(self.free_columns);
+        self.free_columns -= free;
+        let cost = COLUMN * columns.groups * (new - free);
+        self.cost_of_columns += cost;
+        cost
+    }
+
+    /// What the epoch's columns have been charged, which is about their memory.
+    pub(super) fn cost_of_columns(&self) -> usize {
+        self.cost_of_columns
     }
 
     pub(super) fn spent(&self, Payer(place): Payer) -> u64 {
@@ -209,4 +245,19 @@ impl Budget {
         self.reissue_cost += cost;
         Ok(())
     }
+}
+
+#[test]
+fn the_columns_of_many_wide_indexes_are_paid_for_and_those_of_one_are_not() {
+    let cost = |indexes: &[u32], count| {
+        let mut budget = Budget::new(0, u64::MAX);
+        let payer = budget.admit(Grant::default());
+        for &index in indexes {
+            let columns = Some(Columns { index: epochal_model::IndexId(index), count, groups: 4 });
+            budget.pay(Bill { payer, needed: 0, cost: 0, distinct_keywords: 0, columns });
+        }
+        budget.spent(payer)
+    };
+    assert_eq!(cost(&[1; 256], 9000), 0);
+    assert!(cost(&Vec::from_iter(0..256), 500) > 256 * 500 * 4 * 1000);
 }

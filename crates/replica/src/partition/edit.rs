@@ -4,7 +4,7 @@
 //! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
 //! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
 
-use super::budget::{Bill, Budget, Payer};
+use super::budget::{Bill, Budget, ForOutgrown, Payer};
 use super::change_log::{LoggedChange, Recorder};
 use super::decision::{Effect, Rules, decide, mirrors, next_number, routing};
 use super::documents::{KeptSeq, Stamp, Stored, Version, store};
@@ -20,9 +20,12 @@ use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
-use epochal_model::{Action, Change, EpochHead, Error, ErrorKind, GroupId, Index, Seq, Unmappable, Written};
+use epochal_model::{
+    Action, Change, EpochHead, Error, ErrorKind, FieldKind, GroupId, Index, Schema, Seq, SourceFilter, Unmappable,
+    Written,
+};
 use epochal_platform::Host;
-use epochal_source::{Analysis, Discovery};
+use epochal_source::{Analysis, Discovery, Projection};
 use epochal_store::{ChangeWriter, Snapshot};
 use hashbrown::{HashMap, HashSet};
 use std::borrow::Cow;
@@ -130,6 +133,31 @@ impl Editor {
     }
 }
 
+/// What an update's answer has of a source. From cluster version 9 the mapping's filter is applied here, since a retry may
+/// be given the result when the mapping is gone.
+fn as_shown(source: &[u8], schema: &Schema, rules: ClusterVersion, meter: &CostMeter) -> Result<Option<Bytes>, Error> {
+    meter.charge(prices::of_showing(source, schema, rules))?;
+    match if rules >= ClusterVersion::V9 { &schema.options.0.source } else { &SourceFilter::All } {
+        SourceFilter::All => Ok(Some(Bytes::copy_from_slice(source))),
+        SourceFilter::Nothing => Ok(None),
+        filter => {
+            let mut shown = Vec::new();
+            Projection::new(filter).apply(source, &mut shown);
+            Ok(Some(shown.into()))
+        }
+    }
+}
+
+/// Does for removing a version, since numbers have no postings. To read tens of millions of them again would take seconds.
+#[cold]
+fn without_copies_of_numbers(schema: &Schema) -> Box<Schema> {
+    Box::new(schema.with_only(|id| {
+        let field = schema.field(id);
+        let may_have_terms = matches!(field.kind, FieldKind::Text | FieldKind::Keyword | FieldKind::Boolean);
+        may_have_terms || field.variety().is_some() || field.name == field.path
+    }))
+}
+
 /// For each write, whether a later one has the same id.
 fn written_again(items: &[(&ItemRef, Payer)]) -> Vec<bool> {
     let mut later = HashSet::with_capacity(items.len());
@@ -209,6 +237,8 @@ impl<'a> Edit<'a> {
             },
             cost: first_cost + meter.spent() + of_texts + self.surcharge,
             distinct_keywords: self.postings.distinct_keywords() - known_keywords,
+            columns: (self.head.cluster_version.0 >= ClusterVersion::V9)
+                .then(|| self.group_rows.columns(self.index.id)),
         });
         outcome
     }
@@ -232,7 +262,7 @@ impl<'a> Edit<'a> {
         row: Option<&Stored>,
         buffers: &mut Editor,
         meter: &CostMeter,
-        for_outgrown: Option<u64>,
+        for_outgrown: Option<ForOutgrown>,
     ) -> Result<(Written, Option<Bytes>), Error> {
         let id = item.id;
         let schema = &self.index.schema;
@@ -265,9 +295,7 @@ impl<'a> Edit<'a> {
             return Err(error.clone());
         }
         let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
-            Some(source) => {
-                meter.charge(prices::SHOWN_BYTE * source.len()).map(|()| Some(Bytes::copy_from_slice(source)))
-            }
+            Some(source) => as_shown(source, schema, self.head.cluster_version.0, meter),
             None => Ok(None),
         };
 
@@ -361,19 +389,24 @@ impl<'a> Edit<'a> {
         };
 
         // It has been paid for, so from here on things change: first the postings, and then the row.
+        let is_cut_down = self.head.cluster_version.0 >= ClusterVersion::V9
+            && live.is_some_and(|(old, _)| size_if_outgrown(old.cost).is_some())
+            && size_if_outgrown(cost).is_none();
+        let lighter = is_cut_down.then(|| without_copies_of_numbers(schema));
+        let of_old = lighter.as_deref().unwrap_or(schema);
         let change = match (live, &source) {
             (None, Some(_)) => {
                 self.postings.add(seq, id, &buffers.new, width);
                 Change::Created
             }
             (Some((old, old_source)), Some(source)) => {
-                let next = Some((&source[..], &buffers.new));
-                read_guarded(&mut buffers.old, |it| it.read_again(schema, extent(old), old_source, next))?;
+                let next = (!is_cut_down).then_some((&source[..], &buffers.new));
+                read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, next))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
-                read_guarded(&mut buffers.old, |it| it.read_again(schema, extent(old), old_source, None))?;
+                read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, None))?;
                 self.postings.remove(old.seq, id, &buffers.old);
                 Change::Deleted
             }

@@ -3,7 +3,7 @@
 use super::decision::{Effect, Rules, check_size, decide, next_number};
 use super::documents::{Stamp, Version};
 use super::panics::guarded;
-use super::prices::{GroupRows, KEYS_AT_A_GLANCE, SHOWN_BYTE};
+use super::prices::{GroupRows, KEYS_AT_A_GLANCE, of_showing};
 use super::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use crate::messages::ItemRef;
 use epochal_compat::{ClusterVersion, Since};
@@ -98,7 +98,7 @@ pub fn forecast(
     let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
     let old_cost = old.as_ref().map_or(0, |old| old.cost);
     let shown = source.or(live.map(|(_, source)| source)).filter(|_| extras.is_some_and(|extras| extras.show));
-    let cost = cost_of_replacing(old_cost) + (SHOWN_BYTE * shown.map_or(0, <[u8]>::len)) as u64;
+    let cost = cost_of_replacing(old_cost) + shown.map_or(0, |shown| of_showing(shown, schema, version)) as u64;
     if size_if_outgrown(old_cost).is_some() {
         return None;
     }

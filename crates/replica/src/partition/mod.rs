@@ -203,7 +203,7 @@ impl Partition {
             let made: usize = postings.chain(shown).map(Bytes::len).chain(documents).sum();
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
             let took = self.replica.host.now().saturating_sub(began);
-            self.charge(made + of_keywords, took, &sealed, &batches, &slices, &budget);
+            self.charge(made + of_keywords + budget.cost_of_columns() / 5, took, &sealed, &batches, &slices, &budget);
             let mut pace = self.transfer_pace.lock();
             let staged: usize = slices.iter().map(|slice| slice.len()).sum();
             let rows = changes[..own_changes].iter().map(|(_, documents)| documents.len()).sum();

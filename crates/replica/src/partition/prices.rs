@@ -1,7 +1,8 @@
 //! What the partition's own part of a write costs, and the rows that it makes in the groups. Reading and merging a
 //! source are charged where they are done. The unit is that of [`epochal_model::cost`].
 
-use epochal_model::{ColumnId, Index};
+use epochal_compat::ClusterVersion;
+use epochal_model::{ColumnId, Index, IndexId, Schema, SourceFilter};
 use epochal_source::{Analysis, Covered};
 
 /// Finding the id, storing a row, and keeping the result.
@@ -9,7 +10,11 @@ pub(super) const ITEM: usize = 500;
 /// A source is copied several times on its way into the store, and is held until the horizon has passed it.
 pub(super) const SOURCE_BYTE: usize = 8;
 /// The same for one that is sent back to the client.
-pub(super) const SHOWN_BYTE: usize = 8;
+const SHOWN_BYTE: usize = 8;
+/// Each scan that a mapping's `_source` filter makes of it.
+const SCANNED_BYTE: usize = 4;
+/// To prepare the patterns of such a scan is like scanning so many bytes.
+const BYTES_OF_PREPARING_A_SCAN: usize = 1024;
 /// Comparing one name of a mapping with the keys that a `Discovery` reads between two requests for leave.
 pub(super) const KEYS_AT_A_GLANCE: usize = 1024;
 /// A short text's words are only copied, to each group that has one of them.
@@ -26,6 +31,18 @@ pub(super) const FREE_DISTINCT_KEYWORDS: usize = 64 << 10;
 const USUAL_KEYWORDS: usize = 1000;
 /// A group's changes have a place in every column for every row, with or without a value.
 const COLUMN_PLACE: usize = 10;
+/// A column may be new to a group's memtable, where it takes about so many bytes, with the counts of its field.
+pub(super) const COLUMN: usize = 1500;
+/// So many of an epoch's columns are not charged for, which does for the widest index.
+pub(super) const FREE_COLUMNS: usize = 10_000;
+
+/// The price of sending a source back to its client.
+pub(super) fn of_showing(source: &[u8], schema: &Schema, rules: ClusterVersion) -> usize {
+    let filter = &schema.options.0.source;
+    let is_filtered = rules >= ClusterVersion::V9 && matches!(filter, SourceFilter::Paths { .. });
+    let scans = if is_filtered { filter.scans() } else { 0 };
+    SHOWN_BYTE * source.len() + SCANNED_BYTE * scans * (source.len() + BYTES_OF_PREPARING_A_SCAN)
+}
 
 /// Prices the rows of one [chunk](super::chunks).
 pub(super) struct GroupRows {
@@ -35,6 +52,14 @@ pub(super) struct GroupRows {
     /// By [`ColumnId`], whether some row has a value there.
     is_used: Vec<bool>,
     columns: usize,
+}
+
+/// How many columns the rows of one of an index's chunks have so far, and how many groups may get each.
+#[derive(Clone, Copy)]
+pub(super) struct Columns {
+    pub index: IndexId,
+    pub count: usize,
+    pub groups: usize,
 }
 
 /// The price of one version's rows.
@@ -58,6 +83,10 @@ impl GroupRows {
     pub fn new(index: &Index) -> GroupRows {
         let groups = [index.groups.count, index.regrouping.map_or(0, |it| it.to.count)].map(usize::from);
         GroupRows { groups, rows: 0, is_used: Vec::new(), columns: 0 }
+    }
+
+    pub fn columns(&self, index: IndexId) -> Columns {
+        Columns { index, count: self.columns, groups: self.rows.min(self.groups.iter().sum()) }
     }
 
     /// A version has a row, with all of its covered values, in each group that has its id or one of its terms.

@@ -1,12 +1,14 @@
 //! Whether a new version is within the limit on what a document may cost, and what its request pays for it.
 
+use super::budget::ForOutgrown;
 use super::decision::check_size;
 use super::documents::Version;
 use super::panics::read_guarded;
 use super::prices::{self, GroupRows, Quote};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{
-    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, is_too_costly, too_costly, too_far_outgrown,
+    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_OUTGROWN_COST_BESIDE_WRITES, is_too_costly,
+    too_costly, too_far_outgrown, too_far_outgrown_beside_writes,
 };
 use epochal_model::{Error, ErrorKind, FieldId, Provenance, Schema};
 use epochal_source::Analysis;
@@ -32,7 +34,7 @@ pub(super) struct Pricing<'a> {
     pub group_rows: &'a mut GroupRows,
     pub surcharge: &'a mut u64,
     /// See [`Grant::outgrown`](epochal_model::cost::Grant::outgrown).
-    pub for_outgrown: Option<u64>,
+    pub for_outgrown: Option<ForOutgrown>,
 }
 
 impl Pricing<'_> {
@@ -114,7 +116,7 @@ impl Pricing<'_> {
         self.outgrow(granted, Borne { source: accepted, schema: &indexed, size }, source, analysis)
     }
 
-    fn granted(&self) -> Result<u64, Error> {
+    fn granted(&self) -> Result<ForOutgrown, Error> {
         self.for_outgrown.ok_or_else(|| ErrorKind::NoRoom.because("an outgrown document has to come alone"))
     }
 
@@ -122,12 +124,14 @@ impl Pricing<'_> {
     /// bear: the price that is `granted`, or what it has `borne` before.
     fn outgrow(
         &mut self,
-        granted: u64,
+        ForOutgrown { granted, is_beside_writes }: ForOutgrown,
         borne: Borne,
         source: &[u8],
         analysis: &mut Analysis,
     ) -> Result<(Quote, u64), Error> {
         let max_size = (borne.size + borne.size / LEEWAY).min(MAX_OUTGROWN_COST + MAX_DOCUMENT_COST / 2);
+        let may_need_a_lull = is_beside_writes && max_size > MAX_OUTGROWN_COST_BESIDE_WRITES;
+        let max_size = if may_need_a_lull { MAX_OUTGROWN_COST_BESIDE_WRITES } else { max_size };
         let max_price = granted.max(max_size);
         match self.price(self.schema, source, analysis, max_price) {
             // A few more words would multiply a document that has had a row in only a few of the groups.
@@ -141,6 +145,7 @@ impl Pricing<'_> {
                 Ok(self.accept(price, cost))
             }
             Err(error) if !is_too_costly(&error) => Err(error),
+            _ if may_need_a_lull => Err(too_far_outgrown_beside_writes()),
             _ => Err(too_far_outgrown(granted)),
         }
     }
