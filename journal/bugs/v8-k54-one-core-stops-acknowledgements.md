@@ -20,7 +20,7 @@ Large reads got turns of their own, apart from the bulks', and a node's long ste
 | 1 and 1, under a profiler | 26.3 s | 1 | 4,072 |
 | As before, but without any search | 7.7 s | 14,272 | 0 |
 
-So that was taken out again. The profile gave three fifths of the core to merging buckets, [also for searches whose time was up](v8-k55-merging-buckets-outlasted-the-timeout.md).
+So that was taken out again. The profile gave three fifths of the core to merging buckets, [also for searches whose time was up](v8-k55-merging-buckets-outlasted-the-timeout.md). With that mended, the script still had a gap of 12.1 s.
 The last row shows a second cause. Its gap had only 429s, so it is probably the pace that `--memory` sets, which a burst overdraws by seconds.
 
 ## What else was weighed

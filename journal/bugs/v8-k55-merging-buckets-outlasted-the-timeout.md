@@ -1,4 +1,4 @@
-# K55: merging buckets outlasted the timeout (partly open)
+# K55: merging buckets outlasted the timeout
 
 The witness had seen an overloaded gateway answer late, and [a script with huge bulks](v8-k47-k55-not-reproduced.md) did not show it. `testing/reproducers/overloaded_gateway_answers_late.py` does.
 With three nodes on two cores and 120 clients, answers came 0.25 and 0.48 s late. On one core, a search with a `timeout` of 2 s took 6.2 s.
@@ -11,6 +11,4 @@ A gateway merged the buckets of all of a stage's replies in one stretch, without
 
 Once it has 256 KB of buckets, it gives way after each reply. The test is `a_search_can_be_stopped_between_two_merges_of_many_buckets`. Such a search now becomes a long one sooner.
 
-## What is left
-
-AFTER
+In two runs of the script, no answer was late. Nor was any of the huge bulks', and a read beside those was late by 25 ms at most.

@@ -2,7 +2,7 @@
 """Three nodes on two cores, flooded with searches of many buckets, answer some of them well after their `timeout`.
 
 Promised (contract, Failures): a running gateway answers every request within its `timeout`.
-Cause: a search looks at its deadline only between two merges of buckets, and shares its core with dozens of other threads.
+Cause: a gateway merged the buckets of all replies without a look at its deadline, on a core that dozens of threads shared.
 The clients have cores of their own, and the time that they take to connect is not counted.
 Control: the same searches from one client.
 """
