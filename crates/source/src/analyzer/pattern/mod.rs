@@ -339,6 +339,7 @@ pub(super) fn replacements(
 }
 
 #[test]
+#[allow(clippy::disallowed_methods, reason = "the thread would hang on its own lock")]
 fn a_pattern_that_is_in_use_is_found_without_the_lock_that_all_threads_share() {
     let (sender, found) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
