@@ -268,7 +268,7 @@ fn a_client_that_sends_a_scrolls_id_in_the_url_gets_one_that_fits_or_is_told_to_
     let (_server, client) = shop();
     load(&client, "shop", 3);
     let open = |client: &Client, bytes| {
-        client.send("POST", "/shop/_search?scroll=10m&timeout=120s", &format!(r#"{{"size":1}}{}"#, " ".repeat(bytes)))
+        client.send("POST", "/shop/_search?scroll=10m&timeout=120s", format!(r#"{{"size":1}}{}"#, " ".repeat(bytes)))
     };
     for bytes in [2_000_000, 400_000, 60_000] {
         while open(&client, bytes).ok()["_scroll_id"].as_str().unwrap().len() < bytes {}
@@ -280,6 +280,6 @@ fn a_client_that_sends_a_scrolls_id_in_the_url_gets_one_that_fits_or_is_told_to_
     };
     assert_eq!(open(&javascript, 60_000).status, 429);
     assert_eq!(hits(&next_page(45_000)).len(), 1);
-    client.delete("/_search/scroll/_all?timeout=60s").ok();
+    client.delete("/_search/point_in_time/_all?timeout=60s").ok();
     assert_eq!(hits(&next_page(60_000)).len(), 1);
 }

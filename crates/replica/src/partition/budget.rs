@@ -254,7 +254,7 @@ fn the_columns_of_many_wide_indexes_are_paid_for_and_those_of_one_are_not() {
         let payer = budget.admit(Grant::default());
         for &index in indexes {
             let columns = Some(Columns { index: epochal_model::IndexId(index), count, groups: 4 });
-            budget.pay(Bill { payer, needed: 0, cost: 0, distinct_keywords: 0, columns });
+            budget.pay(Bill { payer, needed: 0, cost: 0, prepaid: 0, distinct_keywords: 0, columns });
         }
         budget.spent(payer)
     };

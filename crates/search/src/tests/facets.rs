@@ -51,7 +51,7 @@ fn a_search_can_be_stopped_between_two_merges_of_many_buckets() {
             let categories = (0..400).map(|place| Value::Keyword(format!("{number:0100}{place}")));
             (number.to_string(), Some(vec![vec![Value::Keyword(WORDS[number % 3].into())], categories.collect()]))
         };
-        cluster.write((0..30).map(listing).collect(), false).await;
+        cluster.write((0..30).map(listing), false).await;
         let should = WORDS.map(|word| Query::Term(TITLE, word.into())).into();
         let facet = TermsAggregation { field: CATEGORY, size: 10, min_count: 1, order: BucketOrder::CountDescending };
         let search = Search {
