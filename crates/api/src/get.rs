@@ -197,7 +197,7 @@ fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes, meter
         meter.spend(size_of::<Lookup>() + index.len())?;
         match lookups.last_mut() {
             Some(last) if last.index == index && last.wishes == *wishes => last.ids.push(id),
-            _ => lookups.push(Lookup { index: indexes::single(index)?.into(), wishes: wishes.clone(), ids: vec![id] }),
+            _ => lookups.push(Lookup { index: index.into(), wishes: wishes.clone(), ids: vec![id] }),
         }
         Ok::<_, Failure>(())
     };

@@ -13,7 +13,7 @@ use crate::exact::Exact;
 use crate::failure::{Failure, Result};
 use crate::json;
 use crate::meter::Meter;
-use epochal_model::{Field, FieldKind, Index, Variety, number};
+use epochal_model::{Field, FieldKind, FieldOption, Index, Variety, number};
 use serde_json::{Map, Number, Value as Json, json};
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -76,6 +76,18 @@ struct Sum<'m> {
 /// A field as the first index that maps it has it. The others read and show its values in the same way.
 pub fn field_among<'a>(indexes: &'a [Arc<Index>], name: &str) -> Option<&'a Field> {
     indexes.iter().find_map(|index| index.schema.find(name)).map(|(_, field)| field)
+}
+
+/// One index's date with the format of [the first](field_among), if that differs.
+pub fn in_common_format(indexes: &[Arc<Index>], own: &Field) -> Option<Field> {
+    let first = field_among(indexes, &own.name).filter(|first| [first.kind, own.kind] == [FieldKind::Date; 2])?;
+    (first.date_format() != own.date_format()).then(|| {
+        let mut field = own.clone();
+        field.options.retain(|option| !matches!(option, FieldOption::DateFormat(_)));
+        field.options.extend(first.date_format().map(|format| FieldOption::DateFormat(format.into())));
+        field.options.sort_unstable();
+        field
+    })
 }
 
 impl<'a> Merger<'a> {

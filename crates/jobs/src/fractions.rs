@@ -6,7 +6,7 @@
 use crate::Step;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{ReadOptions, Reader};
-use epochal_model::{Account, Field, FieldKind, Fractions, Schema, Variety, Write};
+use epochal_model::{Account, Field, FieldKind, Fractions, IndexId, IndexTemplate, Schema, Variety, Write};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Numbers, new_numbers};
 use serde::{Deserialize, Serialize};
@@ -37,13 +37,16 @@ impl NewNumbers {
             sources.entry(&write.index).or_default().extend(write.action.sources().map(|source| &source[..]));
         }
         let names = &Vec::from_iter(sources.keys().map(|&name| name.to_owned()));
-        let look_up =
-            |reader: Reader| async move { Ok(Vec::from_iter(names.iter().map(|name| reader.index(name).ok()))) };
-        let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-        let indexes = step.gateway().read(options, look_up).await?.value;
-        let (mut found, of_a_new_index) = (BTreeMap::new(), Schema::default());
-        for (sources, index) in sources.into_values().zip(indexes) {
-            let schema = index.as_ref().map_or(&of_a_new_index, |index| &index.schema);
+        let look_up = |reader: Reader| async move {
+            Ok((Vec::from_iter(names.iter().map(|name| reader.index(name).ok())), reader.templates().to_vec()))
+        };
+        let (indexes, templates) = step.gateway().read(of_the_present(step), look_up).await?.value;
+        let (mut found, blank) = (BTreeMap::new(), Schema::default());
+        for ((name, sources), index) in sources.into_iter().zip(indexes) {
+            let schema = match &index {
+                Some(index) => &index.schema,
+                None => IndexTemplate::choose(&templates, name).map_or(&blank, |template| &template.schema),
+            };
             let bytes = sources.iter().map(|source| source.len()).sum();
             in_proportion_to(bytes, || new_numbers(schema, &sources, account, &mut found))?;
         }
@@ -68,6 +71,10 @@ impl NewNumbers {
     }
 }
 
+fn of_the_present(step: &Step) -> ReadOptions {
+    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
+}
+
 fn holds_fractions(field: &Field) -> bool {
     matches!(field.kind, FieldKind::Float | FieldKind::Double)
 }
@@ -87,11 +94,47 @@ impl Seen {
         let with_kind = |path: String| match original.find(&path) {
             Some((_, field)) if holds_fractions(field) => Some((path, field.kind)),
             // A `float` would round its whole numbers from 17 million on.
-            _ => (self.is_overfull || self.paths.contains(&path)).then_some((path, FieldKind::Double)),
+            _ => self.has(&path).then_some((path, FieldKind::Double)),
         };
-        let fractions = Arc::new(Fractions::from_iter(new.0.into_keys().filter_map(with_kind)));
-        for write in writes.filter(|_| !fractions.is_empty()) {
-            write.extras.get_or_insert_default().fractions = Some(fractions.clone());
+        attach(new.0.into_keys().filter_map(with_kind).collect(), writes);
+    }
+
+    /// The same for a copy of several indexes. A field becomes a `float` only if it is one in all of them.
+    pub async fn tell_of_several(
+        &self,
+        step: &Step,
+        new: NewNumbers,
+        sources: &[IndexId],
+        writes: Vec<&mut Write>,
+    ) -> Result<()> {
+        if new.0.is_empty() {
+            return Ok(());
         }
+        let list = |reader: Reader| async move { Ok(reader.indexes()) };
+        let indexes = step.gateway().read(of_the_present(step), list).await?.value;
+        let schemas = BTreeMap::from_iter(indexes.iter().map(|index| (index.id, &index.schema)));
+        let with_kind = |(path, numbers): (String, Numbers)| {
+            let fields = || sources.iter().map(|id| Some(schemas.get(id)?.find(&path)?.1));
+            if fields().all(|field| field.is_some_and(|field| field.kind == FieldKind::Float)) {
+                return Some((path, FieldKind::Float));
+            }
+            let has_fractions = numbers.has_fraction || self.has(&path) || fields().flatten().any(holds_fractions);
+            has_fractions.then_some((path, FieldKind::Double))
+        };
+        let fields: usize = sources.iter().filter_map(|id| schemas.get(id)).map(|schema| schema.fields.len()).sum();
+        let fractions = in_proportion_to(fields * new.0.len(), || new.0.into_iter().filter_map(with_kind).collect());
+        attach(fractions, writes.into_iter());
+        Ok(())
+    }
+
+    fn has(&self, path: &str) -> bool {
+        self.is_overfull || self.paths.contains(path)
+    }
+}
+
+fn attach<'a>(fractions: Fractions, writes: impl Iterator<Item = &'a mut Write>) {
+    let fractions = Arc::new(fractions);
+    for write in writes.filter(|_| !fractions.is_empty()) {
+        write.extras.get_or_insert_default().fractions = Some(fractions.clone());
     }
 }

@@ -219,6 +219,27 @@ pub fn flat_values(schema: &Schema, source: &[u8], field: FieldId, start: &str) 
     walked.map_or(Vec::new(), |()| values)
 }
 
+/// The JSON of the objects that a valid source has at the path of a `flat_object`.
+pub fn flat_objects<'a>(source: &'a [u8], path: &str) -> Vec<&'a str> {
+    fn find<'a>(cursor: &mut Cursor<'a>, rest: &str, found: &mut Vec<&'a str>) -> Result<(), Error> {
+        match cursor.shape() {
+            Shape::Scalar => cursor.scalar().map(drop),
+            Shape::Array => cursor.array(|cursor| find(cursor, rest, found)),
+            Shape::Object if rest.is_empty() => cursor.skip_stored().map(|object| found.push(object)),
+            Shape::Object => cursor.object(|cursor, key| {
+                let after = rest.strip_prefix(cursor.field_name(&key.decode()));
+                match after.and_then(|after| if after.is_empty() { Some("") } else { after.strip_prefix('.') }) {
+                    Some(rest) => find(cursor, rest, found),
+                    None => cursor.skip_stored().map(drop),
+                }
+            }),
+        }
+    }
+    let mut found = Vec::new();
+    let walked = Cursor::at_object(source).and_then(|mut cursor| find(&mut cursor, path, &mut found));
+    walked.map_or(Vec::new(), |()| found)
+}
+
 /// The values of those of these fields that are `stored` and that a valid source has, as OpenSearch shows them.
 pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
     let names = Vec::from_iter(names.iter().map(|name| Pattern::new(name)));

@@ -201,8 +201,7 @@ impl Suggester<'_> {
         let is_whole = |it: &Field| {
             it.kind == FieldKind::Keyword
                 && it.indexed
-                && it.ignore_above.is_none()
-                && (it.analyzer.is_none() || self.corpus.meter.is_at_version_9())
+                && (it.ignore_above.is_none() && it.analyzer.is_none() || self.corpus.meter.is_at_version_9())
         };
         match path.and_then(|path| schema.find(path)) {
             _ if context.is_prefix => Query::All,
@@ -218,7 +217,12 @@ impl Suggester<'_> {
     async fn consider(&self, hits: Vec<Hit>, best: &mut Vec<Found>) -> Result<()> {
         let Corpus { reader, index, meter } = self.corpus;
         let mut includes = index.schema.paths_into(self.field);
-        includes.extend(contexts_of(self.field).filter_map(|(_, path)| Some(path?.to_owned())));
+        for path in contexts_of(self.field).filter_map(|(_, path)| path) {
+            match index.schema.find(path).filter(|_| meter.is_at_version_9()) {
+                Some((_, field)) => includes.extend(index.schema.paths_into(field)),
+                None => includes.push(path.to_owned()),
+            }
+        }
         let documents = reader.fetch(index, &hits, &SourceFilter::Paths { includes, excludes: Vec::new() }).await?;
         let sizes = || documents.iter().map(Document::bytes);
         let scratch = meter.account.part();
@@ -250,7 +254,9 @@ impl Suggester<'_> {
         let mut shared = Vec::new();
         for (name, (id, field)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?)))
         {
-            for value in values_of(id)? {
+            let limit = field.ignore_above.filter(|_| self.corpus.meter.is_at_version_9());
+            let is_indexed = |value: &String| limit.is_none_or(|limit| value.encode_utf16().count() <= limit as usize);
+            for value in values_of(id)?.into_iter().filter(is_indexed) {
                 self.corpus.meter.check_time()?;
                 // A value that its field has passed over is no context.
                 let value = if self.corpus.meter.is_at_version_9() {

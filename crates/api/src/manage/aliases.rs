@@ -267,7 +267,7 @@ async fn submit(mut request: Request<'_>, mut changes: Vec<AliasChange>) -> Resu
 
 async fn check_filters(request: &Request<'_>, changes: &[AliasChange]) -> Result<()> {
     let filtered = &Vec::from_iter(changes.iter().filter_map(|change| match change {
-        AliasChange::Add(indexes, alias) if alias.filter.0.is_some() => Some((Pattern::new(indexes), alias)),
+        AliasChange::Add(indexes, alias) if alias.filter.0.is_some() => Some((indexes, Pattern::new(indexes), alias)),
         _ => None,
     }));
     // A field that was mapped after its alias may be at odds with the filter, and a restore must take that.
@@ -276,10 +276,12 @@ async fn check_filters(request: &Request<'_>, changes: &[AliasChange]) -> Result
     }
     let check = |reader: Reader| async move {
         let (indexes, meter) = (reader.indexes(), meter_of(&reader));
-        let work = filtered.iter().map(|(_, alias)| WORK_FOR_A_BYTE * alias.option_bytes() * indexes.len()).sum();
+        let work = filtered.iter().map(|(.., alias)| WORK_FOR_A_BYTE * alias.option_bytes() * indexes.len()).sum();
         let outcome = meter.in_turn(work, || {
-            filtered.iter().try_for_each(|(pattern, alias)| {
-                let mut chosen = indexes.iter().filter(|index| pattern.fits(&index.name));
+            filtered.iter().try_for_each(|(name, pattern, alias)| {
+                let fitting = indexes.iter().filter(|index| pattern.fits(&index.name));
+                let mut chosen =
+                    fitting.filter(|it| it.name == **name || !(it.schema.is_closed() || reader.is_hidden(it)));
                 chosen.try_for_each(|index| crate::sight::check_filter_fits(alias, &index.schema, meter))
             })
         });

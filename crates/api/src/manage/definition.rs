@@ -69,16 +69,29 @@ impl Draft {
         Ok(())
     }
 
-    /// Drops from an index's definition what its copy defines anew, so that none of that is filled in.
-    pub fn give_way_to(&mut self, copy: &mut Draft) {
+    /// Drops from an index's definition what its copy defines anew or resets, so that none of that is filled in.
+    pub fn give_way_to(&mut self, copy: &mut Draft) -> Result<()> {
+        let nulls = copy.settings.iter().filter(|(_, value)| value.is_null()).map(|(name, _)| name.as_str());
+        let nulls = BTreeSet::from_iter(nulls);
+        Schema::check_settings(nulls.iter().filter(|name| name.contains('*')).count())?;
+        settings::reset(&mut self.settings, &nulls);
+        copy.settings.retain(|_, value| !value.is_null());
         let named =
             copy.settings.keys().filter(|name| name.starts_with("analysis.") || name.starts_with("similarity."));
         let items = named.filter_map(|name| name.strip_suffix(".type").or_else(|| name.strip_suffix(".tokenizer")));
         let items = BTreeSet::from_iter(items);
         self.settings.retain(|name, _| name.rsplit_once('.').is_none_or(|(item, _)| !items.contains(item)));
         if let Some((old, new)) = self.mappings.as_mut().zip(copy.mappings.as_mut()) {
+            if let Json::Object(old) = old {
+                old.retain(|parameter, _| parameter == "properties" || new.get(parameter).is_none());
+            }
             drop_replaced(old, new);
         }
+        let mut names = self.settings.keys().chain(copy.settings.keys());
+        if !names.any(|name| name.starts_with("analysis.analyzer.default_search.")) {
+            self.mappings.iter_mut().for_each(forget_default_search);
+        }
+        Ok(())
     }
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
@@ -242,6 +255,17 @@ fn drop_replaced(old: &mut Json, new: &mut Json) {
         }
         stays
     });
+}
+
+/// Undoes [`epochal_source::prefer_default_search`], for a copy that has no such analyzer.
+fn forget_default_search(definition: &mut Json) {
+    let Json::Object(definition) = definition else { return };
+    definition.retain(|parameter, value| !(parameter == "search_analyzer" && value == "default_search"));
+    for key in ["properties", "fields"] {
+        if let Some(Json::Object(inner)) = definition.get_mut(key) {
+            inner.values_mut().for_each(forget_default_search);
+        }
+    }
 }
 
 /// The objects that one side has only as the beginnings of dotted names, which the other does not share.

@@ -39,12 +39,13 @@ pub async fn describe(mut request: Request<'_>, expression: Option<&str>) -> Res
         return Err(Failure::illegal(format!("[fields] is limited to {MAX_PATTERNS} patterns")));
     }
     let shows_unmapped = request.params.flag("include_unmapped")?.unwrap_or(false);
-    let selection = Selection::from_params(&mut request.params)?;
+    let selection = Selection::from_params(&mut request.params)?.sparing_closed();
     let options = request.read_options(None)?;
     request.object("field caps")?.finish()?;
     request.params.finish()?;
     let describe = |reader: Reader| {
-        let described = selection.select_open(&reader, expression.unwrap_or("*")).and_then(|mut indexes| {
+        let described = selection.select(&reader, expression.unwrap_or("*")).and_then(|mut indexes| {
+            indexes.retain(|index| !index.schema.is_closed());
             indexes.sort_by(|a, b| a.name.cmp(&b.name));
             let fields: usize = indexes.iter().map(|index| index.schema.fields.len()).sum();
             let work = WORK_FOR_A_FIELD * fields * (1 + patterns.len());

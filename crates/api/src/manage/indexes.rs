@@ -141,7 +141,7 @@ async fn define_like(request: &Request<'_>, differences: Option<Json>, original:
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     like.settings.remove(settings::ANALYSIS_RULES);
-    like.give_way_to(&mut draft);
+    like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
     draft.original = Some(original);
     draft.has_prefixes = idle_options::has_prefixes(request).await?;
@@ -263,10 +263,8 @@ pub async fn describe_with(
         Some(description)
     };
     let aliases = (part == Part::All).then_some("*");
-    let adjust = if part == Part::Settings { |all| all } else { Selection::sparing_closed };
-    Ok(Reply::of_read(descriptions(&mut request, name, adjust, aliases, describe).await?, |text, _| {
-        Reply::new(200, text)
-    }))
+    let described = descriptions(&mut request, name, Selection::sparing_closed, aliases, describe).await?;
+    Ok(Reply::of_read(described, |text, _| Reply::new(200, text)))
 }
 
 /// The text of an object with a member for each of the named indexes that has a description. It can be far larger and

@@ -85,6 +85,19 @@ impl Selection {
         if indexes.is_empty() && !self.allow_no_indices { Err(missing(expression)) } else { Ok(indexes) }
     }
 
+    /// Fails if a name or a pattern that a search mentions, beside those that it searches, may not stand for nothing and does.
+    pub fn check_known(self, reader: &Reader, name: &str) -> Result<()> {
+        epochal_model::refuse_date_math(name)?;
+        let may_be_missing = self.allow_no_indices && (self.ignore_unavailable || name.contains('*'));
+        if name.contains(',') {
+            Err(Failure::illegal(format!("a list of indexes is not supported here: [{name}]")))
+        } else if may_be_missing || reader.index(name).is_ok() {
+            Ok(())
+        } else {
+            self.select(reader, name).map(drop)
+        }
+    }
+
     /// In the order of their creation, and whether they are open or not.
     pub fn select(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
         if patterns(expression).count() > MAX_PATTERNS {
@@ -120,9 +133,11 @@ impl Selection {
             let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
             let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
             let mut ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
+            // As in OpenSearch, it is enough that a wildcard fits a closed index which it passes over.
+            let fits_any = !ids.is_empty() && self.expands_wildcards;
             ids.retain(|id| !is_wildcard || expands_to(id));
             // An exclusion must exist too, or one that is misspelt would widen the choice.
-            if ids.is_empty() && is_wildcard && !self.allow_no_indices {
+            if ids.is_empty() && is_wildcard && !fits_any && !self.allow_no_indices {
                 return Err(missing(name));
             } else if ids.is_empty() && !is_wildcard && !self.ignore_unavailable {
                 // This tells an index that is missing from one that a gateway in the minority has not heard of.

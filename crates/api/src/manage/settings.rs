@@ -298,6 +298,15 @@ fn needs_version_8(what: &str) -> Error {
     ErrorKind::IllegalArgument.because(format!("{what} needs cluster version 8: finish the cluster's upgrade first"))
 }
 
+/// Drops the settings that were given a null: by their own names, by those of their families, or by patterns.
+pub fn reset(settings: &mut Flat, nulls: &BTreeSet<&str>) {
+    let patterns = Vec::from_iter(nulls.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)));
+    settings.retain(|name, _| {
+        let mut names = name.match_indices('.').map(|(end, _)| &name[..end]).chain([name.as_str()]);
+        !(names.any(|it| nulls.contains(it)) || patterns.iter().any(|pattern| pattern.fits(name)))
+    });
+}
+
 /// An index's analyzers, once some of the settings that defined them have been reset, and others added.
 fn analyzers_with(
     present: &Analyzers,
@@ -308,13 +317,10 @@ fn analyzers_with(
 ) -> Result<Analyzers> {
     let definition = present.definition.parse().unwrap_or_else(|_| json!({}));
     let before = flatten("settings", json!({"analysis": definition}))?;
-    let patterns = Vec::from_iter(resets.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)));
-    let is_reset = |name: &str| {
-        let mut names = name.match_indices('.').map(|(end, _)| &name[..end]).chain([name]);
-        names.any(|it| resets.contains(it)) || patterns.iter().any(|pattern| pattern.fits(name))
-    };
     let mut analysis = before.clone();
-    analysis.retain(|name, _| preserves_existing || !is_reset(name));
+    if !preserves_existing {
+        reset(&mut analysis, resets);
+    }
     for (name, value) in added.iter().filter(|(_, value)| !value.is_null()) {
         if !(preserves_existing && analysis.contains_key(name)) {
             analysis.insert(name.clone(), value.clone());

@@ -8,7 +8,7 @@ use epochal_dsl::query::flat;
 use epochal_dsl::sort::kind_with_doc_values;
 use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Precision, Schema, Variety, number};
 use epochal_platform::in_proportion_to;
-use epochal_source::{Notation, flat_term, flat_values, key_as_string};
+use epochal_source::{Notation, flat_objects, flat_term, flat_values, key_as_string};
 use serde_json::{Map, Value as Json};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,15 +97,15 @@ impl Wishes {
         meter: Meter,
     ) -> Result<Option<Fields<'a>>> {
         let mut views = vec![Vec::new(); schema.fields.len()];
-        let mut keys = BTreeMap::new();
+        let (mut keys, mut objects) = (BTreeMap::new(), BTreeSet::new());
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
+            let shows_flat = *manner == Manner::Mapped && meter.is_at_version_9();
             if let Some((id, owner)) = flat::owner(schema, name).filter(|(_, owner)| owner.name != *name)
-                && *manner == Manner::DocValues
-                && schema.nested_around(&owner.name) == within
+                && (shows_flat || *manner == Manner::DocValues && schema.nested_around(&owner.name) == within)
             {
                 date_format(owner, format.as_deref())?;
-                keys.insert(name.clone(), (id, flat_term(&name[owner.name.len()..], "")));
+                keys.insert(name.clone(), (id, flat_term(&name[owner.name.len()..], ""), *manner));
             }
             let pattern = Pattern::new(name);
             for (field, views) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
@@ -114,6 +114,11 @@ impl Wishes {
                     Manner::Stored if !field.stored => continue,
                     Manner::DocValues if name.contains('*') && !field.doc_values => continue,
                     Manner::DocValues => drop(kind_with_doc_values(field)?),
+                    _ if field.flat && shows_flat => {
+                        date_format(field, format.as_deref())?;
+                        objects.insert(field.path.as_str());
+                        continue;
+                    }
                     _ if field.flat => continue,
                     _ => {}
                 }
@@ -126,7 +131,8 @@ impl Wishes {
                 views.push(View { manner: *manner, date_format });
             }
         }
-        Ok((!keys.is_empty() || views.iter().any(|views| !views.is_empty())).then_some(Fields { schema, views, keys }))
+        let is_idle = keys.is_empty() && objects.is_empty() && views.iter().all(Vec::is_empty);
+        Ok((!is_idle).then_some(Fields { schema, views, keys, objects }))
     }
 }
 
@@ -152,7 +158,9 @@ pub struct Fields<'a> {
     /// By field.
     views: Vec<Vec<View>>,
     /// The names inside a `flat_object`, each with its field and what its keywords begin with.
-    keys: BTreeMap<String, (FieldId, String)>,
+    keys: BTreeMap<String, (FieldId, String, Manner)>,
+    /// The paths of those that are shown whole.
+    objects: BTreeSet<&'a str>,
 }
 
 impl Fields<'_> {
@@ -175,14 +183,24 @@ impl Fields<'_> {
                     shown.insert(field.name.clone(), arranged.collect());
                 }
             }
-            for (name, (field, start)) in &self.keys {
+            for (name, (field, start, manner)) in &self.keys {
                 meter.check_time()?;
-                let values = BTreeSet::from_iter(flat_values(self.schema, source, *field, start));
+                let mut values = flat_values(self.schema, source, *field, start);
+                if *manner == Manner::DocValues {
+                    values.sort_unstable();
+                    values.dedup();
+                }
                 if !values.is_empty() {
                     shown.insert(name.clone(), values.into_iter().collect());
                 }
             }
-            Ok::<_, Failure>((!shown.is_empty()).then(|| Json::from(shown).to_string()))
+            let mut members = Vec::from_iter(shown.into_iter().map(|(name, it)| format!("{}:{it}", Json::from(name))));
+            for &path in &self.objects {
+                meter.check_time()?;
+                let objects = flat_objects(source, path);
+                members.extend((!objects.is_empty()).then(|| format!("{}:[{}]", Json::from(path), objects.join(","))));
+            }
+            Ok::<_, Failure>((!members.is_empty()).then(|| format!("{{{}}}", members.join(","))))
         })?;
         meter.spend(2 * text.as_ref().map_or(0, String::len)).map(|()| text)
     }

@@ -305,6 +305,9 @@ pub enum Target {
 
 impl SearchBody {
     fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
+        for (name, _) in self.indices_boost.iter().filter(|_| meter_of(reader).is_at_version_9()) {
+            self.selection.check_known(reader, name)?;
+        }
         match &self.target {
             Target::Index(name) => reader.open_index(name).map(|index| vec![index]).or_else(|_| {
                 let mut indexes = self.selection.select_open(reader, name)?;

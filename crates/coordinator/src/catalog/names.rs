@@ -527,7 +527,8 @@ impl Catalog {
         let prepared = Pattern::new(pattern);
         let mut ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
         if version >= ClusterVersion::V9 && pattern.contains('*') {
-            ids.retain(|&id| !self.hides(id, LATEST));
+            let is_closed = |id| self.entry(id).is_some_and(|entry| entry.index.schema.is_closed());
+            ids.retain(|&id| !self.hides(id, LATEST) && !is_closed(id));
         }
         if ids.is_empty() && version >= ClusterVersion::V8 {
             self.index_itself(pattern)?;

@@ -126,6 +126,38 @@ fn a_copy_keeps_the_fractions_of_a_field_whichever_document_comes_first() {
 }
 
 #[test]
+fn a_copy_goes_by_all_of_its_sources_and_by_the_template_of_a_new_index() {
+    let (_server, client) = shop();
+    let sum = |index: &str| {
+        let search = json!({"aggs": {"sum": {"sum": {"field": "price"}}}});
+        client.post(&format!("/{index}/_search"), search).ok()["aggregations"]["sum"]["value"].take()
+    };
+    client.put("/loose", json!({"mappings": {"dynamic": false}})).ok();
+    for (index, price) in
+        [("loose", json!(9.5)), ("float", json!(9.5)), ("small", json!(1.5)), ("long", json!(20_000_001))]
+    {
+        client.put(&format!("/{index}/_doc/{index}"), json!({"price": price})).ok();
+    }
+    for (sources, kind, expected) in
+        [("float,long", "double", 20_000_010.5), ("loose,long", "double", 20_000_010.5), ("float,small", "float", 11.0)]
+    {
+        let dest = sources.replace(',', "-");
+        client.post("/_reindex", json!({"source": {"index": sources}, "dest": {"index": dest}})).ok();
+        assert_eq!(sum(&dest), expected, "{dest}");
+        assert_eq!(client.get(&format!("/{dest}")).ok()[&dest]["mappings"]["properties"]["price"]["type"], kind);
+    }
+
+    let mappings = json!({"properties": {"net": {"type": "double", "copy_to": "price"}}});
+    client.put("/_template/markets", json!({"index_patterns": ["market-*"], "mappings": mappings})).ok();
+    for (id, net) in [json!(9), json!(9.5), json!(9)].into_iter().enumerate() {
+        client.put(&format!("/nets/_doc/{id}"), json!({"net": net})).ok();
+    }
+    let copy = json!({"source": {"index": "nets"}, "dest": {"index": "unused"}, "script": "ctx._index = 'market-de'"});
+    client.post("/_reindex", copy).ok();
+    assert_eq!(sum("market-de"), 27.5);
+}
+
+#[test]
 fn a_copy_keeps_the_fractions_of_a_rank_feature_and_of_a_multi_field() {
     let (_server, client) = shop();
     let price = json!({"type": "long", "fields": {"exact": {"type": "double"}}});

@@ -55,6 +55,35 @@ fn a_closed_index_refuses_every_read_and_write_until_it_is_opened() {
 }
 
 #[test]
+fn aliases_and_descriptions_pass_over_a_closed_index() {
+    let (_server, client) = two_shops();
+    let names = |path: &str| Vec::from_iter(client.get(path).ok().as_object().unwrap().keys().cloned());
+    let change = |action: Value| client.post("/_aliases", json!({"actions": [action]}));
+    client.put("/shop*/_alias/both", json!({})).ok();
+    client.send("POST", "/shop/_close", "").ok();
+    assert_eq!(client.get("/both/_field_caps?fields=tags").ok()["indices"], json!(["shop-new"]));
+    assert_eq!(names("/shop*/_settings"), ["shop-new"]);
+    assert_eq!(names("/shop*/_settings?expand_wildcards=all"), ["shop", "shop-new"]);
+    for list in ["shop*,-*op", "*op,shop-new"] {
+        assert_eq!(client.get(&format!("/{list}/_count?allow_no_indices=false")).ok()["count"], 2);
+    }
+    client.get("/*op/_count?allow_no_indices=false").expect(404);
+
+    change(json!({"add": {"index": "shop*", "alias": "front"}})).ok();
+    assert_eq!(client.get("/front/_count").ok()["count"], 2);
+    change(json!({"remove": {"index": "shop*", "alias": "front", "must_exist": true}})).ok();
+    change(json!({"add": {"index": "*op", "alias": "front"}})).expect(404);
+    // Only the closed index has a number there.
+    let filtered = json!({"filter": {"term": {"price": "low"}}});
+    client.put("/shop/_alias/cheap", filtered.clone()).expect(400);
+    client.put("/_all/_alias/cheap", filtered).ok();
+    assert_eq!(names("/_alias/cheap"), ["shop-new"]);
+    client.delete("/shop*/_alias/both").ok();
+    assert_eq!(names("/_alias/both"), ["shop"]);
+    client.delete("/shop/_alias/both").ok();
+}
+
+#[test]
 fn patterns_pass_over_a_closed_index_and_no_setting_opens_it() {
     let (_server, client) = two_shops();
     client.send("POST", "/shop/_close", "").ok();

@@ -29,6 +29,24 @@ fn a_context_from_a_path_is_what_its_field_indexes() {
 }
 
 #[test]
+fn a_context_may_come_from_a_multi_field_or_a_copy() {
+    let contexts = ["brand.short", "labels", "maker.keyword"];
+    let defined = contexts.map(|path| json!({"name": path.replace('.', "_"), "type": "category", "path": path}));
+    let (_server, client) = shop_with(json!({
+        "name": {"type": "completion", "contexts": defined},
+        "brand": {"type": "text", "copy_to": "labels", "fields": {"short": {"type": "keyword", "ignore_above": 4}}},
+        "labels": {"type": "keyword"},
+    }));
+    client.put("/shop/_doc/1", json!({"name": "oak", "brand": "acme", "maker": "acme"})).ok();
+    client.put("/shop/_doc/2", json!({"name": "oat", "brand": "acorn", "maker": "acorn"})).ok();
+    for context in contexts.map(|path| path.replace('.', "_")) {
+        assert_eq!(texts(&client, "oa", json!({"contexts": {&context: "acme"}})), ["oak"], "{context}");
+    }
+    let by_prefix = json!({"contexts": {"brand_short": {"context": "ac", "prefix": true}}});
+    assert_eq!(texts(&client, "oa", by_prefix), ["oak"]);
+}
+
+#[test]
 fn stop_words_leave_no_trace_where_words_run_together() {
     let (_server, client) =
         shop_with(json!({"name": {"type": "completion", "analyzer": "stop", "preserve_separators": false}}));

@@ -13,6 +13,26 @@ fn shop_with(mappings: Value) -> (Server, Client) {
 }
 
 #[test]
+fn fields_shows_a_flat_object_and_its_keys() {
+    let (_server, client) = shop();
+    let flat = json!({"type": "flat_object"});
+    client.put("/shop/_mapping", json!({"properties": {"specs": flat, "offer.terms": flat, "unused": flat}})).ok();
+    let specs = json!({"legs": 4, "top": {"woods": ["oak", "elm", "oak"]}});
+    let offers = json!([{"terms": {"days": 1}}, {"terms": [{"days": 2}, null]}]);
+    client.put("/shop/_doc/1", json!({"specs": specs, "offer": offers, "tags": "new"})).ok();
+    let shown = |names: Value| hits(&client.post("/shop/_search", json!({"fields": names})).ok())[0]["fields"].clone();
+    assert_eq!(
+        shown(json!(["*"])),
+        json!({"specs": [specs], "offer.terms": [{"days": 1}, {"days": 2}], "tags": ["new"]})
+    );
+    let keys = json!({"specs.legs": ["4"], "specs.top.woods": ["oak", "elm", "oak"]});
+    assert_eq!(shown(json!(["specs.legs", "specs.top.woods", "specs.colour"])), keys);
+    client.put("/shop/_doc/1", json!({"offer.terms": {"days": 3}})).ok();
+    assert_eq!(shown(json!(["offer.terms"])), json!({"offer.terms": [{"days": 3}]}));
+    assert_eq!(shown(json!(["specs"])), Value::Null);
+}
+
+#[test]
 fn a_target_has_the_values_of_all_its_sources_through_every_edit() {
     let (_server, client) = shop_with(json!({"properties": {
         "title": {"type": "text", "copy_to": ["all"]},

@@ -5,6 +5,46 @@ use super::tasks::{start, wait_for};
 use super::*;
 
 #[test]
+fn a_switch_keeps_nothing_that_its_destination_replaces_or_resets() {
+    let (_server, client) = shop();
+    let rule = |name: &str, kind| json!([{name: {"match": "price_*", "mapping": {"type": kind}}}]);
+    let title = json!({"title": {"type": "text", "analyzer": "english"}});
+    let analyzers = json!({"default": {"type": "keyword"}, "default_search": {"type": "simple"}});
+    let old = json!({
+        "settings": {"analysis": {"analyzer": analyzers}, "similarity": {"flat": {"type": "BM25", "b": 0}}},
+        "mappings": {
+            "dynamic_templates": rule("whole", "integer"),
+            "_source": {"excludes": ["cost"]},
+            "_meta": {"old": 1},
+            "properties": title,
+        },
+    });
+    let replaced =
+        json!({"dynamic_templates": rule("prices", "double"), "_source": {"includes": ["cost"]}, "_meta": {"new": 1}});
+    let emptied = json!({"dynamic_templates": [], "_source": {}, "_meta": {}});
+    let each = json!({"analysis.analyzer": {"default": null, "default_search": null}, "similarity.flat": null});
+    for (name, mut mappings, settings) in
+        [("replaced", replaced, each), ("emptied", emptied, json!({"analysis": null, "similarity.*": null}))]
+    {
+        client.put(&format!("/{name}-1"), old.clone()).ok();
+        client.put(&format!("/{name}-1/_alias/{name}"), json!({})).ok();
+        let dest = json!({"index": format!("{name}-2"), "mappings": mappings, "settings": settings});
+        assert_eq!(
+            client.post("/_reindex/_switch", json!({"source": {"index": name}, "dest": dest})).ok()["switched"],
+            true
+        );
+        mappings["properties"] = title.clone();
+        client.put(&format!("/{name}-3"), json!({"mappings": mappings})).ok();
+        let [switched, fresh] = [2, 3].map(|number| {
+            let index = client.get(&format!("/{name}-{number}")).ok()[format!("{name}-{number}")].take();
+            let settings = &index["settings"]["index"];
+            json!([index["mappings"], settings["analysis"], settings["similarity"]])
+        });
+        assert_eq!(switched, fresh);
+    }
+}
+
+#[test]
 fn a_change_has_the_whole_document_and_a_write_that_changes_nothing_makes_none() {
     let (_server, client) = shop();
     refused(client.get("/shop/_changes"), 400, "illegal_argument_exception", "[index.changes]");

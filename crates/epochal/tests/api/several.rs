@@ -36,6 +36,61 @@ fn assert_same_facet(client: &Client, facet: Value) {
 }
 
 #[test]
+fn dates_are_shown_in_the_format_of_the_first_index() {
+    let server = Server::start();
+    let client = server.client();
+    let second = (json!({"day": {"type": "date", "format": "dd/MM/yyyy"}}), vec![json!({"day": "05/01/2024"})]);
+    for first in [json!({"day": "date"}), json!({"day": {"type": "date", "format": "yyyy-MM-dd"}})] {
+        let format = first["day"]["format"].as_str().unwrap_or("strict_date_optional_time");
+        let whole = json!({"day": {"type": "date", "format": format!("{format}||dd/MM/yyyy")}});
+        load(&client, whole, &[(first, vec![json!({"day": "2024-01-02"})]), second.clone()]);
+        let range = json!({"date_range": {"field": "day", "ranges": [{"to": "2024-01-04"}]}});
+        for facet in [
+            json!({"terms": {"field": "day"}}),
+            json!({"date_histogram": {"field": "day", "calendar_interval": "day", "keyed": true}}),
+            json!({"stats": {"field": "day"}}),
+            json!({"terms": {"field": "sku"}, "aggs": {"last": {"max": {"field": "day"}}, "early": range}}),
+        ] {
+            assert_same_facet(&client, facet);
+        }
+    }
+}
+
+#[test]
+fn a_boost_for_an_index_that_is_not_there_is_refused() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({})).ok();
+    client.put("/other", json!({})).ok();
+    client.put("/_all/_alias/both", json!({})).ok();
+    let search =
+        |name: &str, options| client.post(&format!("/shop/_search?{options}"), json!({"indices_boost": [{name: 2}]}));
+    refused(search("shpo", ""), 404, "index_not_found_exception", "[shpo]");
+    refused(search("shpo", "scroll=1m"), 404, "index_not_found_exception", "[shpo]");
+    refused(search("shpo*", "allow_no_indices=false"), 404, "index_not_found_exception", "[shpo*]");
+    refused(search("<shop-{now/d}>", "ignore_unavailable=true"), 400, "illegal_argument_exception", "date math");
+    refused(search("shop,other", ""), 400, "illegal_argument_exception", "[shop,other]");
+    for (name, options, score) in [
+        ("shpo", "ignore_unavailable=true", 1.0),
+        ("shpo*", "", 1.0),
+        ("other", "", 1.0),
+        ("both", "", 2.0),
+        ("_all", "", 2.0),
+    ] {
+        assert_eq!(hits(&search(name, options).ok())[0]["_score"], score, "{name}");
+    }
+}
+
+#[test]
+fn a_name_that_cannot_be_read_fails_only_its_own_item_of_an_mget() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({})).ok();
+    let docs = ["<shop-{now/d}>", "sh*", "shop"].map(|index| json!({"_index": index, "_id": "1"}));
+    let docs = client.post("/_mget", json!({"docs": docs})).ok()["docs"].take();
+    assert_eq!([0, 1].map(|place| &docs[place]["error"]["type"]), ["illegal_argument_exception"; 2]);
+    assert_eq!(docs[2]["found"], true);
+}
+
+#[test]
 fn pages_have_each_hit_once_whatever_types_the_indexes_give_the_sort_field() {
     let server = Server::start();
     let client = server.client();

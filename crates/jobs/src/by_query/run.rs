@@ -404,7 +404,13 @@ impl Run<'_> {
             if job.looks_ahead(progress, (&advanced, left.len() as u64), &new, is_in_doubt) {
                 return Ok(true);
             }
-            progress.fractions.tell(new, original, left.iter_mut().map(|(write, _)| write));
+            let writes = Vec::from_iter(left.iter_mut().map(|(write, _)| write));
+            match &progress.sources[..] {
+                sources @ [_, _, ..] if matches!(job.task, Task::Copy(_)) => {
+                    progress.fractions.tell_of_several(self.step, new, sources, writes).await?
+                }
+                _ => progress.fractions.tell(new, original, writes.into_iter()),
+            }
             // A name that the script has chosen is looked up only as its write is aimed.
             let sources = Arc::<[IndexId]>::from(&progress.sources[..]);
             for (write, _) in left.iter_mut().filter(|(write, _)| !matches!(write.expect, Expect::Same(_))) {

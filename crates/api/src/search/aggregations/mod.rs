@@ -346,12 +346,14 @@ impl Parser<'_> {
         let foreign = field.as_deref().filter(|_| anywhere.is_none() && !has_script);
         let foreign = foreign.and_then(|name| epochal_dsl::merged::field_among(self.among, name));
         let (id, typed) = mapped.unzip();
-        let typed = typed.or(foreign);
+        let common = anywhere.and_then(|(_, own)| epochal_dsl::merged::in_common_format(self.among, own));
+        let typed = typed.map(|own| common.as_ref().unwrap_or(own)).or(foreign);
         *missing = Missing::parse(type_name, id, typed, &mut options, self.meter)?;
         let kind = match type_name {
             "terms" => {
                 let (listed, typed) = anywhere.unzip();
-                let terms = Terms::parse(name, [id, listed], typed.or(foreign), &mut options, inner, self.meter)?;
+                let typed = common.as_ref().or(typed).or(foreign);
+                let terms = Terms::parse(name, [id, listed], typed, &mut options, inner, self.meter)?;
                 Kind::Terms(if self.among.is_empty() { terms } else { terms.into_part(&mut options)? })
             }
             "date_histogram" => Kind::Dates(Dates::parse(id, typed, &mut options, self.meter)?),

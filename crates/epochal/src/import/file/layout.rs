@@ -63,6 +63,17 @@ impl Layout {
                 header.line
             ),
         }
+        let mut named = options.types.iter().map(|(name, _)| name).chain(&options.id_field);
+        let is_vouched_for =
+            options.header_line.is_some() || named.any(|name| header.filled().any(|(_, cell)| cell == name.as_bytes()));
+        if !is_vouched_for && let Some(cell) = like_its_column(&header, rows.get(titles + 1..).unwrap_or_default()) {
+            bail!(
+                "line {0} should name the columns, but has {1:?}, which is like the cells below it. Give --header-line {0} \
+                 if it does name them, or --header-line 0 and a --column NUMBER=NAME for each",
+                header.line,
+                String::from_utf8_lossy(cell)
+            );
+        }
         let usual_width = usual_width(rows.iter().filter(|row| row.line > header.line));
         let width = if header.line == 0 { usual_width } else { header.width() };
         let names = names(&header, width, options)?;
@@ -149,12 +160,45 @@ fn count_titles(rows: &[Row]) -> usize {
 fn is_surely_a_header(title: &Row, header: &Row, body: &[Row]) -> bool {
     let stands_apart = header.line - title.line > body.first().map_or(1, |first| first.line - header.line);
     let is_no_header = title.cell(0).starts_with(b"#") || title.filled().any(|(_, cell)| is_value(cell));
-    let names_values = |(place, name): (usize, &[u8])| {
-        let cells = body.iter().map(|row| row.cell(place)).filter(|cell| !cell.is_empty());
-        !is_missing(&String::from_utf8_lossy(name), &[])
-            && 2 * cells.clone().filter(|it| is_value(it)).count() > cells.count()
+    stands_apart || is_no_header || names_values(header, body)
+}
+
+/// Whether a row has a word above a column of numbers or dates.
+fn names_values(header: &Row, body: &[Row]) -> bool {
+    let mut words = header.filled().filter(|(_, name)| !is_missing(&String::from_utf8_lossy(name), &[]));
+    words.any(|(place, _)| are_most(body, place, is_value))
+}
+
+/// Whether something holds for most of the filled cells of a column.
+fn are_most(body: &[Row], place: usize, holds: impl Fn(&[u8]) -> bool) -> bool {
+    let cells = body.iter().map(|row| row.cell(place)).filter(|cell| !cell.is_empty());
+    2 * cells.clone().filter(|cell| holds(cell)).count() > cells.count()
+}
+
+/// A cell which suggests that a table of texts has no header: it comes again in its column, or is built as most there are.
+fn like_its_column<'a>(header: &'a Row, body: &[Row]) -> Option<&'a [u8]> {
+    // Files that were joined have their header again.
+    let body = Vec::from_iter(body.iter().filter(|row| !row.repeats(header)).cloned());
+    let is_data = |&(place, name): &(usize, &[u8])| {
+        body.iter().any(|row| row.cell(place) == name) || are_most(&body, place, |cell| are_built_alike(name, cell))
     };
-    stands_apart || is_no_header || header.filled().any(names_values)
+    header.filled().find(is_data).map(|(_, cell)| cell).filter(|_| !names_values(header, &body))
+}
+
+/// Whether both are addresses of mail or of the web, differ only in their numbers, or are codes of one form.
+fn are_built_alike(a: &[u8], b: &[u8]) -> bool {
+    let both = |holds: fn(&[u8]) -> bool| holds(b) && holds(a);
+    let is_kept = |byte: &&u8| !byte.is_ascii_digit();
+    let form = |byte: &u8| if byte.is_ascii_alphanumeric() { b'0' } else { *byte };
+    // Unlike the name `col12`.
+    let is_code = |cell: &[u8]| {
+        !cell.iter().any(u8::is_ascii_lowercase) || cell.iter().filter(|byte| byte.is_ascii_digit()).count() > 2
+    };
+    both(|cell| cell.starts_with(b"http://") || cell.starts_with(b"https://"))
+        || both(|cell| cell.iter().skip(1).skip_while(|&&byte| byte != b'@').any(|&byte| byte == b'.'))
+        || both(|cell| cell.iter().any(u8::is_ascii_digit))
+            && (a.iter().filter(is_kept).eq(b.iter().filter(is_kept))
+                || both(is_code) && a.iter().map(form).eq(b.iter().map(form)))
 }
 
 /// Whether it is a number or a date. A year is neither, since it often names a column.

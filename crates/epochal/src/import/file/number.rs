@@ -2,6 +2,8 @@
 
 /// A spreadsheet writes a number of so many digits with an exponent, and drops most of them.
 const DIGITS_OF_ROUNDED: i64 = 12;
+/// In a narrow column it does so to shorter ones too, and no barcode has fewer digits than this.
+const DIGITS_OF_BARCODE: i64 = 8;
 /// With a plus, so many digits are a telephone number.
 const DIGITS_OF_TELEPHONE: usize = 7;
 pub const MINUS: [char; 2] = ['-', '−'];
@@ -10,6 +12,8 @@ const CURRENCY_SIGNS: &str = "$€£¥￥₹₩₽₺₪₫฿₴₦₱";
 const CURRENCY_NAMES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNY COP CZK DKK EGP EUR GBP HKD HUF IDR ILS INR ISK JPY \
     KRW MXN MYR NGN NOK NZD PEN PHP PKR PLN RON RUB SAR SEK SGD THB TRY TWD UAH USD VND ZAR Fr. Ft Kč kr kr. lei Rp Rs \
     Rs. zł 円 元";
+/// Before a number, these currencies are also the names of programs, grades and ratings.
+const NAMES_OF_OTHER_THINGS: [&str; 10] = ["AED", "ARS", "CAD", "CLP", "COP", "PEN", "PHP", "RON", "SAR", "TRY"];
 
 /// What comes before the decimals. The other of the two may separate thousands.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -100,8 +104,25 @@ impl<'a> Number<'a> {
 
     /// Whether it is what a spreadsheet leaves of a barcode, such as `2.10001E+12`.
     pub fn is_rounded(&self) -> bool {
+        self.hides_digits_of(DIGITS_OF_ROUNDED)
+    }
+
+    /// Whether it may be what is left of a shorter one, such as `8.8591E+10`. `text` is its spelling.
+    pub fn may_be_rounded(&self, text: &str) -> bool {
+        self.exponent.len() == "+10".len() && text.contains("E+") && self.hides_digits_of(DIGITS_OF_BARCODE)
+    }
+
+    fn hides_digits_of(&self, least: i64) -> bool {
         let has_exponent = self.exponent.starts_with('+') || self.has_mark() && !self.exponent.is_empty();
-        has_exponent && self.places() >= DIGITS_OF_ROUNDED.max(self.digits().count() as i64 + 1)
+        has_exponent && self.places() >= least.max(self.digits().count() as i64 + 1)
+    }
+
+    /// Whether it is like `PHP 8.1` or `RON 95`, with neither the cents nor the thousands of an amount. `text` is its spelling.
+    pub fn may_be_a_name(&self, text: &str) -> bool {
+        NAMES_OF_OTHER_THINGS.contains(&self.unit)
+            && text.starts_with(self.unit)
+            && self.separator.is_none()
+            && self.decimals.is_none_or(|decimals| decimals.len() != 2)
     }
 
     pub fn fits_float(&self) -> bool {

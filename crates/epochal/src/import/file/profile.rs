@@ -62,6 +62,10 @@ pub struct Numbers {
     /// Those that are negative only to an accountant, such as `4.4-` and `(2015)`.
     pub odd_signs: Seen,
     pub rounded: Seen,
+    /// See [`Number::may_be_rounded`].
+    pub perhaps_rounded: Seen,
+    /// See [`Number::may_be_a_name`].
+    pub names: Seen,
     pub decimals: Seen,
     pub fractions: Seen,
     pub beyond_float: Seen,
@@ -207,6 +211,8 @@ impl Numbers {
         self.spaced.note_if(number.separator == Some(' '), text, place);
         self.codes.note_if(number.is_code(), text, place);
         self.rounded.note_if(number.is_rounded(), text, place);
+        self.perhaps_rounded.note_if(number.may_be_rounded(text), text, place);
+        self.names.note_if(number.may_be_a_name(text), text, place);
         if number.has_decimals() {
             self.decimals.note_if(true, text, place);
             self.fractions.note_if(number.has_fraction(), text, place);

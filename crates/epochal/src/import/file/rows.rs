@@ -132,6 +132,11 @@ impl<R: Read> Rows<R> {
 }
 
 impl Row {
+    /// Whether it is a table's header once more. A single cell may as well be data.
+    pub fn repeats(&self, header: &Row) -> bool {
+        header.width() > 1 && self.filled().eq(header.filled())
+    }
+
     pub fn width(&self) -> usize {
         self.ends.len()
     }

@@ -50,7 +50,7 @@ impl<'a, R: Read> Body<'a, R> {
         let header = &self.layout.header;
         while self.rows.read(row)? && self.options.last_line.is_none_or(|last| row.line <= last) {
             // Files that were joined have their header again.
-            if row.line > header.line && !(header.width() > 1 && row.filled().eq(header.filled())) {
+            if row.line > header.line && !row.repeats(header) {
                 return Ok(true);
             }
         }

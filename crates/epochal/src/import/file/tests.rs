@@ -266,6 +266,57 @@ fn a_table_that_rules_the_other_reading_out_needs_no_option() {
 }
 
 #[test]
+fn a_first_row_that_is_like_the_others_is_not_taken_for_a_header() {
+    for rows in [
+        "Oak table,Berlin\nPine chair,Bonn\nElm shelf,Berlin\n",
+        "A-100,Oak table\nA-7,Pine chair\n",
+        "B07XJ8,Oak table\nC11KQ2,Pine chair\n",
+        "Oak table,2019\nPine chair,2021\n",
+        "Anna,anna@example.com\nBob,bob@example.org\n",
+        "Oak,https://example.com/oak\nPine,https://example.com/pine\n",
+    ] {
+        let doubt = read(rows, "--format csv").expect_err(rows).to_string();
+        assert!(doubt.contains("--header-line 0") && doubt.contains("--header-line 1"), "{doubt}");
+        let all = read(rows, "--format csv --header-line 0 --column 1=a --column 2=b").unwrap().1;
+        assert_eq!(all.len(), rows.lines().count());
+        assert_eq!(read(format!("a,b\n{rows}a,b\n"), "--format csv").expect(rows).1, all);
+        assert_eq!(read(rows, "--format csv --header-line 1").unwrap().1.len(), all.len() - 1);
+    }
+    for (text, options) in
+        [("col1,col2\nval1,val2\n", ""), ("name,width\nname,40\n", ""), ("name,type\nname,text\n", "--id-field name")]
+    {
+        assert_eq!(read(text, &format!("--format csv {options}")).expect(text).1.len(), 1);
+    }
+}
+
+#[test]
+fn a_short_barcode_that_a_spreadsheet_has_rounded_is_named() {
+    for cells in ["88590950805|8.8591E+10", "8,8591E+10", "4.01E+07|40123455", "088590950805|8.8591E+10"] {
+        for mappings in [Value::Null, json!({"properties": {"v": {"type": "keyword"}}})] {
+            let doubt = column_into(mappings, cells, "").expect_err(cells).to_string();
+            assert!(doubt.contains("what a spreadsheet leaves"), "{doubt}");
+        }
+    }
+    assert_eq!(column("8.8591E+10", "--type v=long").unwrap(), "long 88591000000");
+    assert_eq!(column("1e+08|1.5E+03", "").unwrap(), "long 100000000 1500");
+    assert_eq!(column("2.5E+08|1.5E-01", "").unwrap(), "double 250000000.0 0.15");
+}
+
+#[test]
+fn a_version_or_a_grade_is_not_taken_for_money() {
+    for cells in ["PHP 8.1|PHP 7.4|PHP 8.10", "RON 95|RON 98"] {
+        let doubt = column(cells, "").expect_err(cells).to_string();
+        assert!(doubt.contains("money or a name") && doubt.contains("--type v=text"), "{doubt}");
+    }
+    assert_eq!(column("PHP 8.1", "--type v=text").unwrap(), r#"text "PHP 8.1""#);
+    for (cells, options) in
+        [("PHP 8.5", "--type v=float"), ("PHP 8.50", ""), ("8.5 PHP", ""), ("USD 8.5", ""), ("₱8.5", "")]
+    {
+        assert_eq!(column(cells, options).expect(cells), "float 8.5");
+    }
+}
+
+#[test]
 fn a_hyphen_behind_a_whole_number_is_no_minus() {
     assert_eq!(column("2015-|2019-|2021", "").unwrap(), r#"text "2015-" "2019-" "2021""#);
     assert_eq!(column("¥980-|¥500", "--type v=long").unwrap(), "long bad 500");

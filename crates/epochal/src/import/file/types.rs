@@ -245,7 +245,7 @@ impl<'a> Field<'a> {
     }
 
     fn guess_number(&self) -> Result<Type> {
-        let numbers @ Numbers { codes, with_unit, spaced, lists, odd_signs, .. } = self.numbers;
+        let numbers @ Numbers { codes, with_unit, spaced, lists, odd_signs, names, .. } = self.numbers;
         let has_measures = with_unit.any() && !is_currency(&numbers.unit);
         let kind = self.type_of_numbers();
         let (as_text, as_number) =
@@ -276,6 +276,10 @@ impl<'a> Field<'a> {
             lists.all
         );
         ensure!(!odd_signs.any(), "has {odd_signs}, which may be negative. Give {as_number} if it is, or {as_text}");
+        ensure!(
+            self.is_json || !names.any() || 2 * names.count < with_unit.count,
+            "has {names}, which may be money or a name. Give {as_number} if it is money, or {as_text}"
+        );
         // Such as the sizes or the versions "7" and "7.10".
         let Profile { strings, values, .. } = self.profile;
         ensure!(
@@ -290,6 +294,9 @@ impl<'a> Field<'a> {
         let is_guessed = !is_defined && self.wanted.is_none();
         let takes_any_size = is_defined && matches!(kind, Type::Float | Type::Double);
         let rounded = self.profile.numbers.iter().map(|it| &it.rounded).find(|it| it.any());
+        // Codes have no fractions.
+        let rounded =
+            rounded.or(Some(&self.numbers.perhaps_rounded).filter(|it| it.any() && !self.numbers.fractions.any()));
         if let Some(rounded) = rounded.filter(|_| self.wanted.is_none() && !takes_any_size && !self.is_json) {
             bail!(
                 "has {rounded}, which is what a spreadsheet leaves of a long code. Export that column as text, or give \
