@@ -7,6 +7,7 @@
 **The cause.** The fix of M11 took the type from the source of the page at hand, and took an index that was yet to be made to have no mapping.
 
 **The fix.** With several sources, a field with fractions becomes a `double` unless all of them map a `float`. An index that is yet to be made has its template's mapping.
+That alone still gave a `float`, since dynamic mapping asked the copy only about a field that began with a whole number. It now also asks about one that begins with a fraction, so a single source's `double` stays one too.
 
 **The test.** `a_copy_goes_by_all_of_its_sources_and_by_the_template_of_a_new_index`, and `reindex_cuts_or_rounds_by_two_more_routes.py`.
 

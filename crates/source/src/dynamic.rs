@@ -133,9 +133,9 @@ impl<'a> Discovery<'a> {
         let templates = Templates::of(self.version, schema)?;
         let mut growth = Growth::new(schema, &templates, yielder);
         let mut outcome = growth.members("", &mut start.clone());
-        for path in &growth.whole {
+        for path in growth.whole.iter().chain(&growth.floats) {
             if let Some(&kind) = self.fractions.and_then(|fractions| fractions.get(path)) {
-                growth.fractional.entry(path.clone()).or_insert(kind);
+                growth.fractional.insert(path.clone(), kind);
             }
         }
         // As a `long`, a field would lose the fractions of its very first document, and of every later one.
@@ -382,6 +382,8 @@ struct Growth<'a> {
     whole: BTreeSet<String>,
     /// Those of them that have a fraction further on, with the kind that is to hold it.
     fractional: BTreeMap<String, FieldKind>,
+    /// The new fields whose first value is a fraction, for which a copy may know a wider kind.
+    floats: BTreeSet<String>,
     /// If not, it stops with an error where it would add a field or an object.
     may_add: bool,
     /// Whether it has stopped so.
@@ -390,8 +392,8 @@ struct Growth<'a> {
 
 impl<'a> Growth<'a> {
     fn new(schema: &'a mut Schema, templates: &'a Templates, yielder: Yielder<'a>) -> Growth<'a> {
-        let (whole, fractional) = Default::default();
-        Growth { schema, templates, yielder, whole, fractional, may_add: true, has_met_one: false }
+        let (whole, fractional, floats) = Default::default();
+        Growth { schema, templates, yielder, whole, fractional, floats, may_add: true, has_met_one: false }
     }
 
     fn members(&mut self, prefix: &str, cursor: &mut Cursor) -> Result<(), Error> {
@@ -437,6 +439,7 @@ impl<'a> Growth<'a> {
         if !self.map_parents(path)? {
             return Ok(());
         }
+        self.floats.extend((detected.name == "double").then(|| path.to_owned()));
         let may_be_fractional =
             detected.name == "long" && self.choose(path, Detected::fraction(FieldKind::Float)).is_some();
         let Some(definition) = self.choose(path, detected).filter(|_| may_map(self.schema, path)) else {

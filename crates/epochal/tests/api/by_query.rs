@@ -138,10 +138,15 @@ fn a_copy_goes_by_all_of_its_sources_and_by_the_template_of_a_new_index() {
     {
         client.put(&format!("/{index}/_doc/{index}"), json!({"price": price})).ok();
     }
-    for (sources, kind, expected) in
-        [("float,long", "double", 20_000_010.5), ("loose,long", "double", 20_000_010.5), ("float,small", "float", 11.0)]
-    {
-        let dest = sources.replace(',', "-");
+    client.put("/double", json!({"mappings": {"properties": {"price": {"type": "double"}}}})).ok();
+    client.put("/double/_doc/1", json!({"price": 1_234_567.89})).ok();
+    for (sources, kind, expected) in [
+        ("double", "double", 1_234_567.89),
+        ("float,long", "double", 20_000_010.5),
+        ("loose,long", "double", 20_000_010.5),
+        ("float,small", "float", 11.0),
+    ] {
+        let dest = format!("copy-{}", sources.replace(',', "-"));
         client.post("/_reindex", json!({"source": {"index": sources}, "dest": {"index": dest}})).ok();
         assert_eq!(sum(&dest), expected, "{dest}");
         assert_eq!(client.get(&format!("/{dest}")).ok()[&dest]["mappings"]["properties"]["price"]["type"], kind);
