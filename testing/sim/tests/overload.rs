@@ -160,6 +160,32 @@ fn groups_that_can_hardly_keep_up_refuse_few_searches() {
     assert!((1..500).contains(&refused), "refused {refused}");
 }
 
+/// Three replicas begin to refuse searches when a step takes between 8 and 9 ms.
+fn assert_a_frozen_group_costs_no_search(step: Duration) {
+    Simulation::run(0, Shape::new(["g c d t"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.expect_overload();
+        let groups = cluster.shape.having(|roles| roles.terms);
+        let busy = cluster.impose(&groups, &[SlowSteps(step)]);
+        assert_eq!(offer(simulation, 400, 5).await, [0, 0]);
+        let frozen = cluster.impose(&groups[..1], &[Frozen]);
+        assert_eq!(offer(simulation, 400, 10).await, [0, 0], "beside the frozen node");
+        cluster.lift(frozen);
+        cluster.lift(busy);
+    });
+}
+
+#[test]
+fn groups_that_are_half_idle_refuse_no_search_while_one_is_frozen() {
+    assert_a_frozen_group_costs_no_search(SECOND * 4 / 1000);
+}
+
+/// journal/bugs/v8-failures-under-load-that-were-run-again.md says why this is open.
+#[test]
+#[should_panic(expected = "beside the frozen node")]
+fn nor_do_busier_ones() {
+    assert_a_frozen_group_costs_no_search(SECOND * 7 / 1000);
+}
+
 #[test]
 fn a_flood_through_one_gateway_gets_no_search_through_another_refused() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {

@@ -179,6 +179,24 @@ fn a_distant_gateway_waits_for_under_a_third_of_a_round() {
     }
 }
 
+/// journal/bugs/v8-failures-under-load-that-were-run-again.md says why this is open.
+#[test]
+#[should_panic(expected = "a read waited for")]
+fn a_read_waits_for_no_stall_of_a_member_while_another_is_out() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let members = cluster.shape.coordinators();
+        let _down = cluster.impose(&members[..1], &[Down]);
+        sleep(WARM_UP).await;
+        let read = async {
+            let sent = Instant::now();
+            simulation.client().read(0).await.unwrap();
+            sent.elapsed()
+        };
+        let ((), took) = tokio::join!(biased; cluster.hold(&members[1..2], &[Frozen], 400 * MILLI), read);
+        assert!(took < 250 * MILLI, "a read waited for {took:?}");
+    });
+}
+
 /// Both of the other members must then answer, so a search may wait out a stall of each.
 #[test]
 fn without_one_member_a_search_waits_only_for_the_stalls_of_the_others() {
