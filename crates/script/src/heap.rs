@@ -373,6 +373,10 @@ impl Heap {
             _ if a == b => true,
             (_, Value::Null) => false,
             (Value::BigInteger(a), Value::BigInteger(b)) => self.equals(Value::Text(a, 0), Value::Text(b, 0), depth)?,
+            (Value::BigInteger(digits), other @ Value::Double(..))
+            | (other @ Value::Double(..), Value::BigInteger(digits)) => {
+                self.big_integer(other).is_some_and(|other| self.str(other) == self.str(digits))
+            }
             (Value::Halves(..), Value::Halves(..)) => self.units_of(a)? == self.units_of(b)?,
             (Value::Entry(x, i), Value::Entry(y, j)) if !self.is_version_8 => {
                 let (a, b) = (self.maps[x as usize].entry(i), self.maps[y as usize].entry(j));

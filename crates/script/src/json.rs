@@ -67,6 +67,14 @@ impl Heap {
         })
     }
 
+    /// The digits of a whole number that no `long` can hold, where a double stands for it: in a doc value, or anywhere before version 9.
+    pub fn big_integer(&mut self, value: Value) -> Option<Span> {
+        let Value::Double(number, start @ 1..) = value else { return None };
+        let span = (number.abs() > 9e18).then(|| self.spelling(start))?;
+        self.spent += u64::from(span.len);
+        (!self.str(span).contains(['.', 'e', 'E'])).then_some(span)
+    }
+
     /// The JSON of the scalar that begins there.
     pub fn spelling(&self, start: u32) -> Span {
         let rest = &self.text.as_bytes()[start as usize..];

@@ -331,6 +331,11 @@ impl<'a> Machine<'a> {
         }
         Ok(Value::Boolean(match (op, a, b) {
             (Op::Add, ..) if a.is(Type::String) || b.is(Type::String) => return self.heap.concat(a, b),
+            (_, Value::BigInteger(_), other) | (_, other, Value::BigInteger(_))
+                if is_equality && self.heap.big_integer(other).is_some() =>
+            {
+                self.heap.equals(a, b, 0)? == matches!(op, Op::Equal | Op::Same)
+            }
             (_, Value::BigInteger(digits), Value::Double(..)) => {
                 return self.heap.parse_number(Type::double, digits).and_then(|a| self.operate(op, a, b));
             }

@@ -188,11 +188,7 @@ impl Runner {
 
     /// For a score, or a sort by numbers.
     pub fn number(&mut self, of: &mut dyn DocValues, score: f64) -> Result<f64, Error> {
-        self.run(
-            of,
-            score,
-            |heap, value| if value == Value::Void { Ok(0.0) } else { rounded(heap, value)?.to_double() },
-        )
+        self.run(of, score, |_, value| if value == Value::Void { Ok(0.0) } else { value.to_double() })
     }
 
     /// For a sort of either kind.
@@ -245,8 +241,8 @@ impl Runner {
                 out.push(match (wanted.kind, item) {
                     (FieldKind::Keyword, _) => Keyword(heap.printed(item)?),
                     (FieldKind::Long, Value::Long(whole) | Value::Date(whole, ..)) => Number(whole),
-                    (FieldKind::Long, _) => Number(as_metric(rounded(heap, item)?)? as i64),
-                    _ => Number(number::from_f64(as_metric(rounded(heap, item)?)?)),
+                    (FieldKind::Long, _) => Number(as_metric(item)? as i64),
+                    _ => Number(number::from_f64(as_metric(item)?)),
                 });
             }
             Ok(())
@@ -362,7 +358,11 @@ impl Machine<'_> {
                     _ if kind == FieldKind::Date => heap.date(it, Class::Zoned),
                     Some(value) => value,
                     None if heap.is_version_8 => Value::double(number::decode(kind, it)),
-                    None => Value::BigInteger(push_text(heap, &number::to_u64(it).to_string())),
+                    None => {
+                        // The spaces set its spelling apart from the text around it.
+                        let spelled = push_text(heap, &format!(" {} ", number::to_u64(it)));
+                        Value::Double(number::decode(kind, it), spelled.start + 1)
+                    }
                 };
                 heap.doc_values.push(value);
             }),
@@ -448,11 +448,6 @@ fn push_text(heap: &mut Heap, text: &str) -> Span {
     let span = Span { start: heap.text.len() as u32, len: text.len() as u32 };
     heap.text.push_str(text);
     span
-}
-
-/// A result that is wanted as a double may be a whole number of any size.
-fn rounded(heap: &mut Heap, value: Value) -> Outcome<Value> {
-    if let Value::BigInteger(digits) = value { heap.parse_number(crate::tree::Type::double, digits) } else { Ok(value) }
 }
 
 /// `None` for a whole number that no `long` can hold.

@@ -5,7 +5,7 @@
 //! Nothing here may change its result, its price or its words.
 
 use crate::Fault;
-use crate::heap::{Heap, Outcome, Part, Span, Value};
+use crate::heap::{Heap, Outcome, Part, Value};
 use crate::machine::{Flow, Machine};
 use crate::numbers::arithmetic;
 use crate::sort::Order;
@@ -35,14 +35,6 @@ impl Heap {
             }
             _ => return Ok(None),
         }))
-    }
-
-    /// The digits of a whole number that no `long` can hold.
-    pub fn big_integer(&mut self, value: Value) -> Option<Span> {
-        let Value::Double(number, start @ 1..) = value else { return None };
-        let span = (self.is_version_8 && number.abs() > 9e18).then(|| self.spelling(start))?;
-        self.spent += u64::from(span.len);
-        (!self.str(span).contains(['.', 'e', 'E'])).then_some(span)
     }
 }
 

@@ -197,10 +197,10 @@ impl Compiler<'_> {
         };
         let fields = self.schema.iter().filter(|(_, field)| is_meant(field) && self.is_in_scope(&field.name));
         let (known, unknown): (Vec<_>, Vec<_>) = fields.partition(|(_, field)| field.indexed || field.doc_values);
-        // OpenSearch finds such a field, though not one that is merely in the `_source`.
-        if let Some((_, stored)) = unknown.iter().find(|(_, field)| field.stored) {
+        // OpenSearch finds such a field, though not one that is merely in the `_source`. An object goes by its other fields.
+        if let Some((_, stored)) = unknown.iter().find(|(_, field)| field.stored && known.is_empty()) {
             let reason = format!("[exists] needs [doc_values] or [index] on [{}], which is only stored", stored.name);
-            return Err(Failure::misfit(reason));
+            return Err(Failure::against_mapping(reason));
         }
         self.any_of(known.into_iter().map(|(field, _)| Query::Exists(field)).collect())
     }

@@ -189,16 +189,21 @@ fn a_bad_query_names_its_fault() {
 
 #[test]
 fn exists_does_not_take_a_field_that_is_only_stored_for_missing() {
+    let url = epochal_model::Field::new("image.url", epochal_model::FieldKind::Keyword);
     let unindexed = |name, stored| epochal_model::Field {
         indexed: false,
         doc_values: false,
         stored,
         ..epochal_model::Field::new(name, epochal_model::FieldKind::Keyword)
     };
-    let schema =
-        Schema { fields: [unindexed("file.data", true), unindexed("note", false)].into(), ..Schema::default() };
+    let schema = Schema {
+        fields: [unindexed("file.data", true), unindexed("note", false), unindexed("image.data", true), url].into(),
+        ..Schema::default()
+    };
     let exists = |field| compile(&schema, json!({"exists": {"field": field}}), Meter::unlimited());
     assert!(exists("note").is_ok());
+    assert_eq!(exists("image").unwrap(), exists("image.url").unwrap());
+    assert!(compile(&schema, json!({"query_string": {"query": "NOT file:*"}}), Meter::unlimited()).is_err());
     for field in ["file.data", "file"] {
         assert!(format!("{:?}", exists(field)).contains("[file.data]"), "{field}");
     }

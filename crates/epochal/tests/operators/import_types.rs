@@ -247,6 +247,7 @@ fn every_field_that_indexes_a_column_has_a_say_in_how_it_is_read() {
     let zip = json!({"type": "integer", "fields": {"raw": {"type": "keyword"}}});
     let fields = json!({"zip": zip, "sold": {"type": "rank_feature"}, "by": {"type": "rank_features"}});
     create_shop(&client, json!({"properties": fields}));
-    stdout(import(&client, "_id;zip;sold;by.post\na;01067;1.234,5;2.345,5\n", &[]));
+    stdout(import(&client, "_id;zip;sold;by.post\na;01067;1.234,5;2.345,5\nb;+5,0;1;1\n", &[]));
+    assert_eq!(client.get("/shop/_source/b").ok()["zip"], 5);
     assert_eq!(client.get("/shop/_source/a").ok(), json!({"zip": "01067", "sold": 1234.5, "by": {"post": 2345.5}}));
 }

@@ -19,8 +19,8 @@ pub enum Conversion {
         must_be_whole: bool,
         /// It is the id too.
         keeps_spelling: bool,
-        /// A keyword or a text indexes it too, so it stays as it is spelled if a field of numbers reads that alike.
-        is_also_text: bool,
+        /// A keyword indexes it too, so a whole number with leading zeros stays as it is spelled.
+        keeps_zeros: bool,
     },
     Date {
         order: DateOrder,
@@ -49,7 +49,7 @@ impl Conversion {
                 "false" | "f" | "no" | "n" | "0" => json.extend(b"false"),
                 _ => bail!("is neither true nor false: {bare:.64}"),
             },
-            Conversion::Number { mark, unit, must_be_whole, keeps_spelling, is_also_text } => {
+            Conversion::Number { mark, unit, must_be_whole, keeps_spelling, keeps_zeros } => {
                 // Such a cell as `8.` makes no column one of numbers, since it may be an ordinal. But a field of numbers takes it.
                 let whole = bare.strip_suffix(if *mark == DecimalMark::Point { '.' } else { ',' });
                 let whole = whole.and_then(|whole| Number::parse(whole, *mark)).filter(|it| !it.has_mark());
@@ -58,8 +58,8 @@ impl Conversion {
                 ensure!(!(*must_be_whole && number.has_fraction()), CUTS_A_FRACTION);
                 let whole = must_be_whole.then(|| number.to_whole()).flatten();
                 let plain = whole.map_or_else(|| number.to_json(), |whole| whole.to_string());
-                let is_read_alike = plain != bare && plain.parse::<f64>() == bare.parse();
-                match *keeps_spelling || *is_also_text && is_read_alike {
+                let has_zeros = plain != bare && bare.bytes().all(|it| it.is_ascii_digit());
+                match *keeps_spelling || *keeps_zeros && has_zeros {
                     true => serde_json::to_writer(json, cell)?,
                     false => json.extend(plain.as_bytes()),
                 }

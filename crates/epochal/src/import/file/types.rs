@@ -112,6 +112,8 @@ struct Field<'a> {
     dates: &'a Dates,
     /// Those that index its values besides its own.
     other_types: &'a [Type],
+    /// One of those is a keyword, and its own takes a number in quotes.
+    keeps_zeros: bool,
 }
 
 impl<'a> Field<'a> {
@@ -145,6 +147,7 @@ impl<'a> Field<'a> {
             order,
             dates: &profile.dates[order.map_or(0, |order| order as usize)],
             other_types: &[],
+            keeps_zeros: false,
         }
     }
 
@@ -190,7 +193,11 @@ impl<'a> Field<'a> {
         );
         let choice = match kind {
             Some(Type::Date) if definition["format"].is_string() => self.choice(Type::Date, Conversion::OwnFormat),
-            Some(kind) => Field { other_types: &mapping.other_types(definition), ..*self }.as_type(kind, true)?,
+            Some(kind) => {
+                let other_types = &mapping.other_types(definition);
+                let keeps_zeros = other_types.contains(&Type::Keyword) && definition["coerce"] != false;
+                Field { other_types, keeps_zeros, ..*self }.as_type(kind, true)?
+            }
             None => self.choice(Type::Text, Conversion::Text),
         };
         Ok(Choice { type_name: type_name.into(), to_map, copied_to: copied_to(definition), ..choice })
@@ -379,6 +386,9 @@ impl<'a> Field<'a> {
         if is_guessed && numbers.serials == numbers.fitting.count && unit.is_empty() {
             remarks.push("if these are a spreadsheet's numbers for days, export them as dates".into());
         }
+        let codes = &numbers.codes;
+        remarks
+            .extend((self.keeps_zeros && codes.any()).then(|| format!("leading zeros stay, in quotes, as in {codes}")));
         remarks.extend(grouped.any().then(|| format!("{grouped} has thousands")));
         remarks.extend(numbers.odd_signs.any().then(|| format!("{} is negative", numbers.odd_signs)));
         remarks.extend((!unit.is_empty()).then(|| format!("without its {unit}")));
@@ -387,7 +397,7 @@ impl<'a> Field<'a> {
             unit: unit.into(),
             must_be_whole: self.must_be_whole(kind),
             keeps_spelling: self.is_id,
-            is_also_text: self.other_types.iter().any(|it| matches!(it, Type::Text | Type::Keyword)),
+            keeps_zeros: self.keeps_zeros,
         })
     }
 
