@@ -16,3 +16,8 @@ To put them into the destination would be handier, but no catalog remembers a sw
 
 If the surviving member of the coordinator was the one that had missed the switch, the copy had no name, and was left out: `salvage_by_a_stale_member_drops_a_switched_index.py`.
 It is now saved in the same way. The test is `an_index_that_no_log_names_is_saved_under_another_name`.
+
+## Attacked
+
+A test of this fix found that `salvage` now panicked if a write had had an idempotency key: `salvage_panics_after_a_keyed_write.py`. It took the table of their results for a deleted index, and now passes over it.
+The test is `the_results_of_keyed_writes_are_not_taken_for_a_deleted_index`.

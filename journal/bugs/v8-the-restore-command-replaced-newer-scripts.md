@@ -10,3 +10,7 @@
 **The test** is `the_command_replaces_no_newer_script_or_template_by_that_of_a_snapshot`.
 
 **The cost.** A header, which older gateways ignore. Whoever wants them replaced must delete them first, or use the API.
+
+## Attacked
+
+A test of this fix found that an unchanged template was refused if `bb576157` had saved it without its filters: `restore_command_refuses_an_unchanged_template.py`. Both kinds of restore now compare templates by one function.

@@ -18,3 +18,25 @@ The first check was wrong. It wanted the state before a request or the one after
 
 `crates/epochal/tests/operators/snapshots/every_kind.rs` sends random definitions and odd documents to a real node. Its backup, its salvage, two snapshots and three epochs of its log are each restored into a new cluster,
 which must give the same catalog, documents, hits, scores, facets and completions.
+
+Some seeds stopped at a 500 from `_update_by_query`, which had written some documents when others no longer fitted the mapping. That is no bug, since by the contract a 400 says that nothing was applied.
+The test takes such a 500 only if something was updated and each failure is a 400.
+
+## What the simulation finds
+
+With `bb576157`'s own code under it, it fails in each of the seeds 0 to 7. Six list something that does not restore, and two restore a wrong state. For that, its files and the simulator's second cluster were copied into that commit,
+without the check of S3's answers, and with `saved_time_in_millis` for the field that it waits on.
+
+`crates/snapshots/planted/hunt` puts single bugs back:
+
+| Planted bug | The first seed that fails |
+| --- | --- |
+| `any-store-believed` | 0 |
+| `definitions-of-the-segments-end` | 0 |
+| `answers-of-s3-unchecked` | 4 |
+| `objects-not-looked-for` | 8 |
+| `retention-takes-any-cluster` | None of 40 |
+
+The last one is missed because the simulation judges only what is listed, and not how far back that reaches. `the_retention_spares_the_backup_of_another_cluster_and_the_snapshots_of_clients` is the test of that bug.
+
+Seed 1222 once failed, among 15 of 373, and its output was not kept. It passes on `dd2593c4`, which says little, since any change shifts a seed's course. Its cause is not known.

@@ -32,6 +32,6 @@ mod supervisor;
 
 pub use endpoints::Snapshots;
 pub use mappings::{last_settings, restore_rules, suspend_limits, suspend_rules};
-pub use restore::ONLY_ADDS_HEADER;
+pub use restore::{ONLY_ADDS_HEADER, is_saved_template};
 pub use s3::CheckedClient;
 pub use settings::{S3Client, Settings};

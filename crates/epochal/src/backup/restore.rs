@@ -9,7 +9,7 @@ use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_api::shared::SAVED_RULES_HEADER;
 use epochal_model::{FillPhase, Pattern};
-use epochal_snapshots::{last_settings, restore_rules, suspend_limits, suspend_rules};
+use epochal_snapshots::{is_saved_template, last_settings, restore_rules, suspend_limits, suspend_rules};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -163,9 +163,8 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
             "_template" => legacy.get(name),
             _ => index_templates.iter().find(|listed| listed.name == *name).map(|listed| &listed.index_template),
         };
-        let lacks_only_filters = |present| analysis_rules.is_none() && without_filters(present) == *definition;
         ensure!(
-            present.is_none_or(|present| present == definition || lacks_only_filters(present)),
+            present.is_none_or(|present| is_saved_template(present, definition, analysis_rules.is_some())),
             "the cluster already has another {api} called {name}; nothing was restored"
         );
         absent.extend(present.is_none().then_some(template));
@@ -178,17 +177,6 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
         added.context("a template of the backup was refused, and no index was restored")?;
     }
     Ok(())
-}
-
-/// A template as `bb576157` saved it, which left out the filters of its aliases.
-fn without_filters(template: &Value) -> Value {
-    let mut template = template.clone();
-    for path in ["/aliases", "/template/aliases"] {
-        for (_, alias) in template.pointer_mut(path).and_then(Value::as_object_mut).into_iter().flatten() {
-            alias.as_object_mut().and_then(|alias| alias.remove("filter"));
-        }
-    }
-    template
 }
 
 fn restore(

@@ -623,3 +623,22 @@ fn a_copy_without_its_manifest_hides_no_row_of_another() {
     flip(&other.join("partition-0/store/manifest"), 30);
     assert_eq!(saved(&[&data, &other]).0, DOCUMENTS);
 }
+
+#[test]
+fn the_results_of_keyed_writes_are_not_taken_for_a_deleted_index() {
+    let data = TempDir::new().unwrap();
+    let (data, mut count) = (data.path(), 0);
+    run_server(data, |client| {
+        let mut words = (0..).map(|n| format!("{n:x} "));
+        wait_until("there is a checkpoint", || {
+            let keyed = client.with_header("Idempotency-Key", &count.to_string());
+            keyed.post("/shop/_doc?timeout=60s", json!({"text": String::from_iter(words.by_ref().take(50_000))})).ok();
+            count += 1;
+            data.join("partition-0/store/manifest").exists()
+        });
+        client.put("/shop/_doc/last", json!({})).ok();
+    });
+    files(&data.join("partition-0/log")).keys().for_each(|path| fs::remove_file(path).unwrap());
+    fs::remove_dir_all(data.join("partition-0/staging")).unwrap();
+    assert!((1..=count).contains(&saved(&[data]).0));
+}

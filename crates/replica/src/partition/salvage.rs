@@ -17,7 +17,7 @@ use crate::messages::{Page, Stage, Wanted};
 use crate::replica::Replica;
 use crate::{decode, encode, ids};
 use bytes::Bytes;
-use epochal_coordinator::{Incarnation, ProposalId, Remains};
+use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Remains};
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Index, IndexId, NodeId, PartitionId, Partitioning, ReplicaSet, Seq,
     SourceFilter,
@@ -234,7 +234,7 @@ impl Survivor {
     /// The indexes of which a checkpoint has anything.
     pub fn stored_indexes(&self) -> Vec<IndexId> {
         let tables = self.copies.iter().flat_map(|copy| copy.replica.store.usage().tables);
-        tables.filter(|table| table.segments > 0 && !table.index.is_volume()).map(|table| table.index).collect()
+        tables.filter(|table| table.segments > 0 && is_of_documents(table.index)).map(|table| table.index).collect()
     }
 
     /// Whether some of an index's rows are missing from the copy that is furthest on, and from all that are as far.
@@ -575,10 +575,14 @@ impl Copy {
     }
 }
 
+fn is_of_documents(table: IndexId) -> bool {
+    table != RESULTS && !table.is_volume()
+}
+
 /// The record, but that it drops no index. One may have been deleted only because it was copied, in records that are lost.
 fn without_deleted_indexes(bytes: &Bytes) -> io::Result<Bytes> {
     let mut record = decode::<Record<&[u8]>>(bytes)?;
-    let spared = record.sealed.head.dropped.extract_if(.., |table| !table.is_volume()).count();
+    let spared = record.sealed.head.dropped.extract_if(.., |table| is_of_documents(*table)).count();
     Ok(if spared > 0 { encode(&record) } else { bytes.clone() })
 }
 

@@ -18,7 +18,6 @@ use epochal_model::TemplateKind;
 use hyper::HeaderMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use std::collections::BTreeMap;
 
 /// Fails unless the cluster could take all of them now.
 pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
@@ -42,15 +41,27 @@ pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
 pub async fn first_replaced(step: &Step, saved: &Definitions) -> Result<Option<String>> {
     let read = |reader: Reader| async move { Ok(Definitions::read(&reader, &[], 1, true)) };
     let present = step.request().read(fresh(step), read).await?.value;
-    let by_name = |all: &Definitions| {
-        let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
-        let templates = all.templates.as_array().into_iter().flatten();
-        let templates = templates.map(|it| ((text(&it["name"]), text(&it["api"])), it["definition"].clone()));
-        let scripts = all.scripts.as_object().into_iter().flatten();
-        BTreeMap::from_iter(templates.chain(scripts.map(|(id, body)| ((id.clone(), String::new()), body.clone()))))
+    let replaces = |saved: &&Json| {
+        present.templates.as_array().into_iter().flatten().any(|present| {
+            ["api", "name"].iter().all(|key| present[key] == saved[key])
+                && !is_saved_template(&present["definition"], &saved["definition"], saved["analysis_rules"].is_u64())
+        })
     };
-    let present = by_name(&present);
-    Ok(by_name(saved).into_iter().find(|(key, it)| present.get(key).is_some_and(|other| other != it)).map(|it| it.0.0))
+    let template = saved.templates.as_array().into_iter().flatten().find(replaces).and_then(|it| it["name"].as_str());
+    let mut scripts = saved.scripts.as_object().into_iter().flatten();
+    let script = scripts.find(|&(id, saved)| present.scripts.get(id).is_some_and(|present| present != saved));
+    Ok(template.map(String::from).or(script.map(|(id, _)| id.clone())))
+}
+
+/// Whether a template has the definition that was saved. `bb576157` saved neither its rules nor the filters of its aliases.
+pub fn is_saved_template(present: &Json, saved: &Json, has_saved_rules: bool) -> bool {
+    let mut without_filters = present.clone();
+    for path in ["/aliases", "/template/aliases"] {
+        for (_, alias) in without_filters.pointer_mut(path).and_then(Json::as_object_mut).into_iter().flatten() {
+            alias.as_object_mut().and_then(|alias| alias.remove("filter"));
+        }
+    }
+    present == saved || !has_saved_rules && without_filters == *saved
 }
 
 fn headers_for(template: &Json) -> HeaderMap {

@@ -9,6 +9,8 @@ mod load;
 mod moment;
 mod replay;
 
+pub use global_state::is_saved_template;
+
 use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{has_only_grown, in_terms_of, last_settings, restore_rules, suspend_limits, suspend_rules};
