@@ -40,3 +40,5 @@ without the check of S3's answers, and with `saved_time_in_millis` for the field
 The last one is missed because the simulation judges only what is listed, and not how far back that reaches. `the_retention_spares_the_backup_of_another_cluster_and_the_snapshots_of_clients` is the test of that bug.
 
 Seed 1222 once failed, among 15 of 373, and its output was not kept. It passes on `dd2593c4`, which says little, since any change shifts a seed's course. Its cause is not known.
+
+With the fix of sweeps, and rollbacks that aim at them, `SEEDS=500 SEED_OFFSET=20000 cargo test -p epochal-jobs snapshots::chaos` passed at the first try.
