@@ -65,7 +65,7 @@ class Peer(Server):
     def within(self, alias, aggregation):
         if (terms := aggregation.get("terms", {})).get("min_doc_count") != 0:
             return aggregation
-        [listed] = super().search(alias, {"size": 0, "aggs": {"all": {"terms": terms | {"size": 10000}}}})["aggregations"].values()
+        [listed] = super().search(alias, {"size": 0, "aggs": {"all": {"terms": terms | {"size": 10000, "order": {"_key": "asc"}}}}})["aggregations"].values()
         shown = [it["key"] for it in listed["buckets"] if it["doc_count"] or it["key"] == terms.get("missing")]
         return aggregation | {"terms": {key: it for key, it in terms.items() if key != "exclude"} | {"include": shown}}
 
