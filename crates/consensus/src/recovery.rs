@@ -21,8 +21,8 @@
 //! [tenure](crate::tenure), which the same two rounds claim.
 //!
 //! One peer is enough if the better of its log and ours has the other's [seat](crate::seating) vacant. Our own log alone
-//! does not show that, since the seat may have been given back after an older copy was made. If it is our own seat that is vacant,
-//! an operator's word to that peer that the other is lost for good goes for us too.
+//! does not show that, since the seat may have been given back after an older copy was made. If we or that peer have no vote,
+//! an operator's word to it that the other is lost for good goes for us too. An empty disk there would tell us no more.
 //!
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
@@ -202,7 +202,7 @@ async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeM
 async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, peer: usize) -> Heard {
     let is_spared = |seating: Seating, reports: &BTreeMap<usize, Report>| {
         let is_lost = own.ballot.term > 0 && reports.values().any(|it| it.term > 0 && it.lost_peer.0 == Some(peer));
-        seating == Seating::Vacant(peer) || is_lost && seating == Seating::Vacant(context.config.me)
+        seating == Seating::Vacant(peer) || is_lost && seating.excluded().is_some_and(|seat| seat != peer)
     };
     loop {
         // A peer that answers is heard in any case, since its disk may be the second that is empty.

@@ -131,6 +131,37 @@ fn an_operators_word_to_the_survivor_also_ends_the_recovery_of_the_vacant_seat()
 }
 
 #[test]
+fn an_operators_word_to_the_vacant_seat_also_ends_the_recovery_of_the_survivor() {
+    check(3, async |mut cluster| {
+        cluster.has_version_9 = true;
+        let [survivor, lost, absent] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        cluster.machines[lost].kill();
+        cluster.start(survivor).await;
+        cluster.world.heal();
+        cluster.start_without_for_good(absent, lost).await;
+        cluster.commit(3).await;
+        assert_eq!(cluster.history().len(), 11);
+    });
+}
+
+#[test]
+fn an_operators_word_also_reaches_a_seat_that_was_about_to_vote_again() {
+    check(3, async |mut cluster| {
+        cluster.has_version_9 = true;
+        let [survivor, lost, absent] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        cluster.machines[lost].kill();
+        cluster.world.heal();
+        cluster.until("the seat is suspended", || cluster.seating(survivor) == Seating::Suspended(absent)).await;
+        cluster.start(absent).await;
+        cluster.start_without_for_good(survivor, lost).await;
+        cluster.commit(3).await;
+        assert_eq!(cluster.history().len(), 11);
+    });
+}
+
+#[test]
 fn an_operators_word_ends_once_the_lost_seat_is_filled_again() {
     check(3, async |cluster| {
         let [survivor, lost, absent] = vacate(&cluster).await;
