@@ -18,7 +18,6 @@ An independent review listed earlier failures whose causes were never proved. Th
 `a_frozen_group_holds_up_one_search_and_is_then_avoided` failed with `SEED_OFFSET=16`. A second replica had answered the search that was held up. Its first step went on, and ended 3 to 5 ms later, while the next two searches ran.
 The test took that for two more searches that were held up. It now waits for such a step before it goes on.
 
-## What was not run again
+## The rest
 
-The refusals at 400 million listings, the fault table on shared cores and its single late rows, data that does not fit in memory, stalls beside a member that is out, many indexes with slow syncs, slow edits on a quiet host,
-nodes that vanished, and the failures on separate machines. They need more cores, quiet ones, or other machines.
+[The failures under load](v8-failures-under-load-that-were-run-again.md) were run again later.

@@ -35,7 +35,9 @@ More checkpoints would cost every cluster more merges, and nothing promises a ti
 ## Many indexes and slow syncs
 
 This is reproduced, and open. With 300 indexes and syncs of 20 ms, `many_indexes_and_slow_syncs_hold_the_watermark.py` had writes wait for 4.9 s, and seven timed out.
-A flush syncs two files for each index in turn, which is 12 s here, and an epoch that finds no room waits for the flush to end.
+A flush syncs two files for each index in turn, which is 12 s here, and an epoch that finds no room waits for the flush to end. With only the segments' files synced at full speed, the slowest write took 0.8 s, and none failed.
+
+So a flush should sync its files together. That was tried only by this control. The threads that a job can borrow also apply epochs and must not wait for the disk, so it takes a new call of the platform, with a simulated twin.
 
 ## A frozen term node beside busy ones
 
@@ -55,3 +57,21 @@ A fresh read needs two members, so with one out it waits for each of the others.
 ## A rebuild at the peak
 
 In `replica_rebuilt_at_the_peak_never_catches_up.py`, each node has one core, and eight clients send bulks without a pause. A node with an empty disk served after 15 s, and no bulk failed. So that suspicion did not come true at this size.
+
+## Data that does not fit in memory
+
+[The run that failed](../storage/when-memory-is-short.md#when-it-is-far-short) gave three nodes budgets of 12 GB where there were 4.6, which explains the kernel's kill.
+Now three nodes had 200,000 listings, and half of their segments' pages were pushed out each second, so that 36% stayed mapped. Another cluster shared their cores.
+Of 200 searches a second, 0.4% got a 429, and their p99 was 1.3 s. No edit failed, no node ended, and all 300 answers that were compared were exact. The slowness is a [known issue](../../docs/known-issues.md), and has no test.
+
+## What did not come back
+
+| The failure | What was run | The outcome |
+| --- | --- | --- |
+| Rows of the fault table failed on shared cores, and `clocks`, `rot-leader`, `freeze-leader`, `slow-leader` and `corrupt-disk` each missed a limit once. | `faults --seed 31 --nodes 6 --listings 100000 --rate 500 --bits 50`, with those five, `freeze`, `kill` and `cut-zone` | All eight passed, `clocks` barely, with a p99 of 50 ms. That is a tenth of the usual listings, so it says little of the time after a large load. |
+| Writes paused for 748 ms while a follower's zone was cut off, on separate machines. | `cut-zone`, as above | They paused for 111 ms. Those machines' links [were later seen](../../results/separate-machines.md) to fall silent for up to a second. |
+| Connections were reset after power cuts. | Nothing, since that needs machines. | Those were idle connections from before the power cut, which the witness has since learnt to drop. |
+| `recovers` failed with seeds 8111 and 6211. | `check.py --seed 8111 --part changes` | Every check held, in 113,545 requests. The changes had ended within 37 s of the last fault. Seed 6211 was not run again. |
+| A node had vanished before the first input of `by_hand/run`, and a machine during a large run. | The first minute of that program, and the three checks of promises | No node ended by itself. Neither old log was kept, so their causes cannot be found. |
+
+Edits that [once took seconds on a quiet host](../overload/a-large-epochs-timeline.md#with-all-of-the-changes) were not tried again, since that takes 32 quiet cores. Five later runs on calm hosts had a p99 of 179 to 325 ms.
