@@ -5,7 +5,13 @@ use epochal_compat::ClusterVersion;
 
 /// Each text is its own id, and is in `a`, in `b` with positions, and in the nested `c.a`.
 fn load(client: &Client, field: Value, texts: &[&str]) {
-    let rules = ["sofa, couch", "nightstand, bedside table", "retinol, vitamin a", "the who, rockers"];
+    let rules = [
+        "sofa, couch",
+        "nightstand, bedside table",
+        "retinol, vitamin a",
+        "the who, rockers",
+        "new york, the big apple",
+    ];
     let filters = json!({
         "flat": {"type": "synonym", "synonyms": rules},
         "graph": {"type": "synonym_graph", "synonyms": rules},
@@ -14,7 +20,7 @@ fn load(client: &Client, field: Value, texts: &[&str]) {
     let of = |filters: &[&str]| json!({"tokenizer": "standard", "filter": filters});
     let analyzers = json!({
         "flat": of(&["flat"]), "flat_stop": of(&["flat", "stop"]), "marked": of(&["brands", "graph", "porter_stem"]),
-        "marked_stop": of(&["brands", "graph", "stop"]),
+        "graph": of(&["graph"]), "marked_stop": of(&["brands", "graph", "stop"]),
     });
     let mut positioned = field.clone();
     positioned["index_phrases"] = true.into();
@@ -108,6 +114,14 @@ fn no_shingle_of_a_search_box_begins_with_a_stop_word_and_the_end_of_a_text_fill
         let wide = found(&client, "match_phrase", "._2gram", json!("oak of the pine top"));
         assert_eq!(wide, ["oak of pine top", "oak of the pine top"][usize::from(version == ClusterVersion::V9)..]);
     }
+}
+
+#[test]
+fn the_end_of_a_shorter_synonym_leaves_no_gap_among_shingles() {
+    let server = Server::start();
+    let field = json!({"type": "search_as_you_type", "analyzer": "standard", "search_analyzer": "graph"});
+    load(&server.client(), field, &["the big apple"]);
+    assert_eq!(found(&server.client(), "match_phrase_prefix", "._2gram", json!("the big apple")), ["the big apple"]);
 }
 
 /// Here the first of each two answers is that of `bb576157`.

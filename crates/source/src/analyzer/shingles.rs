@@ -52,6 +52,8 @@ impl Run<'_> {
             options.sort_by_key(|(_, token)| matches!(token.kind, TokenType::Synonym));
         }
         let mut positions = 0;
+        // As in Lucene, a word that begins no shingle takes no position, and nor does a gap before it.
+        let mut unused = 0;
         for start in 0..end {
             // Each with the position at which it goes on, the bytes that its words came from, and whether it has a synonym.
             let mut ways = vec![(String::new(), start, None::<(usize, usize)>, false)];
@@ -78,10 +80,14 @@ impl Run<'_> {
                     }
                 }
             }
-            let position = positions;
+            if ways.is_empty() && words.contains_key(&start) {
+                unused += start + 1 - words.range(..start).next_back().map_or(0, |(before, _)| before + 1);
+                continue;
+            }
+            let (position, first_word) = (positions, words.contains_key(&start).then(|| start - unused));
             for (joined, (first, last)) in ways.iter().filter_map(|(joined, _, span, _)| Some((joined, (*span)?))) {
                 positions = position + 1;
-                if let Some(position) = gaps.position(position, words.contains_key(&start).then_some(start)) {
+                if let Some(position) = gaps.position(position, first_word) {
                     positions = position + 1;
                     sink(Token::new(joined, position, first..last, TokenType::Shingle))?;
                 }
