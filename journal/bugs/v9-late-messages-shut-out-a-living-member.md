@@ -10,4 +10,4 @@ A member took whichever ticket came after a fence for that of a successor, and r
 
 No ticket is retired any more. Processes have [tenures](../repair/one-process-for-a-seat.md), whose numbers put them in order.
 
-The tests are `late_messages_of_a_dead_process_do_not_shut_out_the_living_one`, the model's `a_dead_process_shuts_out_a_living_one`, and `late_messages_shut_out_a_living_member.py`.
+The tests are `late_messages_of_a_dead_process_do_not_shut_out_the_living_one`, the model's `with_stopped_clocks_a_dead_process_ousts_a_living_one`, and `late_messages_shut_out_a_living_member.py`.

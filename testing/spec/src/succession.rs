@@ -28,8 +28,6 @@ enum Safeguard {
     OwnWordCounts,
     /// `Holders::grant`: a fence tells nothing unless its list follows from the member's.
     LateFencesTellNothing,
-    /// `Holders::claim`: the wall clock numbers a claim above those that have been forgotten. It takes four claims to need that.
-    Clock,
 }
 
 #[derive(Debug)]
@@ -37,6 +35,8 @@ struct Succession {
     without: Option<Safeguard>,
     /// The seat that may be vacated.
     absent: usize,
+    /// Whether the wall clock numbers a claim above those that have been forgotten, as in `Holders::claim`.
+    has_clocks: bool,
     max_restarts: u8,
     max_claims: u8,
 }
@@ -161,7 +161,7 @@ impl Succession {
     /// `RESTARTS` and `CLAIMS` set wider bounds.
     fn new(without: Option<Safeguard>, absent: usize) -> Self {
         let bound = |name, least| std::env::var(name).map_or(least, |it| it.parse().expect("a bound is a number"));
-        Self { without, absent, max_restarts: bound("RESTARTS", 2), max_claims: bound("CLAIMS", 3) }
+        Self { without, absent, has_clocks: true, max_restarts: bound("RESTARTS", 2), max_claims: bound("CLAIMS", 3) }
     }
 
     fn has(&self, safeguard: Safeguard) -> bool {
@@ -216,7 +216,7 @@ impl Succession {
             peers.iter().for_each(|&peer| self.learn(state, process, state.processes[peer].known));
             state.claims += 1;
             let it = &mut state.processes[process];
-            let clock = if self.has(Safeguard::Clock) { state.claims * 4 } else { 0 };
+            let clock = if self.has_clocks { state.claims * 4 } else { 0 };
             it.known[me] = Tenure { number: clock.max(it.known[me].number + 1), nonce: state.claims };
             (it.own, it.has_one_peer) = (Some(it.known[me]), has_one_peer);
             return Some(());
@@ -397,13 +397,13 @@ fn holds_beside_a_vacant_seat() {
 
 #[test]
 fn holds_with_stopped_clocks_if_the_machines_own_seat_is_vacated() {
-    assert_holds(Succession::new(Some(Safeguard::Clock), 2).checker().threads(4));
+    assert_holds(Succession { has_clocks: false, ..Succession::new(None, 2) }.checker().threads(4));
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn with_stopped_clocks_a_member_that_forgets_its_own_claim_too_hides_a_fork() {
-    let model = Succession { max_claims: 4, ..Succession::new(Some(Safeguard::Clock), 1) };
+    let model = Succession { max_claims: 4, has_clocks: false, ..Succession::new(None, 1) };
     model.checker().threads(4).spawn_dfs().join().assert_any_discovery(SUCCEEDS);
 }
 
@@ -423,6 +423,7 @@ fn a_member_that_has_missed_the_claim_of_the_one_peer_in_reach_stays_out() {
 }
 
 #[test]
-fn a_dead_process_ousts_a_living_one() {
-    assert_breaks(Succession::new(Some(Safeguard::LateFencesTellNothing), 1), DEAD_OUST_NOBODY);
+fn with_stopped_clocks_a_dead_process_ousts_a_living_one() {
+    let model = Succession { has_clocks: false, ..Succession::new(Some(Safeguard::LateFencesTellNothing), 1) };
+    assert_breaks(model, DEAD_OUST_NOBODY);
 }
