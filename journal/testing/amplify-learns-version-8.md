@@ -45,3 +45,8 @@ Work that does not end is a finding too. The second condition came from case 28,
 ## A second reading of the generator
 
 Nothing that `bb576157` sent or judged has gone. Two things were lost within the changes, and are back: a script was no longer sent with over 524,288 rounds, and one that is refused no longer came from many clients at once.
+
+## Tasks passed for it too
+
+Seed 52201 had such a finding in its first case, although the read had been sent again. In a replay, five writes by a query that had outlasted their `timeout` were running all the while, at half a core of each node.
+A running task now counts as reissues do, and is cancelled before the read is sent again.

@@ -159,12 +159,12 @@ impl Trial<'_> {
         if !has_timed_out(&answers) {
             return describe_slowest(&answers);
         }
-        let was_reissuing = self.is_reissuing();
+        let was_writing = self.is_reissuing() || self.has_writing_tasks();
         // The wait stays in any case, so that the next request meets the same cluster.
         let mut stays_busy = !self.comes_to_rest() && !self.cli.allow_busy;
-        // The reissues and flushes for earlier writes keep the nodes busy too, so the read is then judged on a cluster at rest.
+        // The tasks, reissues and flushes of earlier writes keep the nodes busy too, so the read is then judged on a cluster at rest.
         if stays_busy
-            && (was_reissuing || self.is_reissuing() || self.rests(Process::cpu_time_of_workers))
+            && (was_writing || self.is_reissuing() || self.rests(Process::cpu_time_of_workers))
             && self.settles()
         {
             println!("the nodes were busy with earlier writes, so the {} is sent again", shot.kind.name);
@@ -177,17 +177,27 @@ impl Trial<'_> {
         describe_slowest(&answers)
     }
 
+    fn ask(&self, method: &'static str, path: &str) -> serde_json::Value {
+        let response = succeed(&self.gateways[0], &Request::new(method, format!("{path}?timeout=20s"), "")).ok();
+        response.and_then(|it| serde_json::from_slice(&it.body).ok()).unwrap_or_default()
+    }
+
+    /// Whether a write by a query goes on, as it may after its timeout.
+    fn has_writing_tasks(&self) -> bool {
+        self.ask("GET", "/_tasks").to_string().contains("indices:data/write/")
+    }
+
     fn is_reissuing(&self) -> bool {
-        let status = succeed(&self.gateways[0], &Request::new("GET", "/_epochal/status?timeout=20s", "")).ok();
-        let status: serde_json::Value = status.and_then(|it| serde_json::from_slice(&it.body).ok()).unwrap_or_default();
+        let status = self.ask("GET", "/_epochal/status");
         status["split_terms"].as_array().into_iter().flatten().any(|split| split["reissuing"] == true)
     }
 
-    /// Whether the reissues end, and the nodes then come to rest.
+    /// Cancels the tasks. Tells whether those and the reissues end, and the nodes come to rest.
     fn settles(&self) -> bool {
+        self.ask("POST", "/_tasks/_cancel");
         let began = Instant::now();
         while began.elapsed() < MAX_SETTLING_TIME {
-            if self.rests(Process::cpu_time) && !self.is_reissuing() {
+            if self.rests(Process::cpu_time) && !self.is_reissuing() && !self.has_writing_tasks() {
                 return true;
             }
         }
