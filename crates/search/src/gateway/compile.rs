@@ -106,6 +106,7 @@ impl<G: Groups> Searcher<'_, G> {
         check(self.index, search)?;
         let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
         let compiler = |expansions: Vec<Vec<String>>, weights: Vec<Weight>| Compiler {
+            is_at_version_9: self.groups.is_at_version_9(),
             index: self.index,
             estimates: self.estimates,
             shortest_alone: u64::from(self.groups.limits().short_list) / 2,
@@ -141,6 +142,7 @@ struct Compiler<'a> {
     estimates: &'a Estimates,
     /// A term that is thought to have more postings than this gets a list to itself.
     shortest_alone: u64,
+    is_at_version_9: bool,
     has_covering_lists: bool,
     /// By [`ListId`].
     lists: Vec<CompiledList>,
@@ -270,7 +272,7 @@ impl Compiler<'_> {
         let score = match (boost, uniform_score(nested)) {
             (None, _) => Score::ZERO,
             (Some(boost), Some(score)) => Score::Constant(times(score, boost.into()) as f32),
-            (Some(boost), None) => Score::nested(nested.clone(), boost),
+            (Some(boost), None) => Score::nested(nested.clone(), boost, self.is_at_version_9),
         };
         Ok((Condition::all([candidates].into_iter().chain(by_record)), score))
     }

@@ -185,6 +185,11 @@ fn every_shortcut_meets_nested_objects_points_and_slops() {
     check_histories(32, Census { has_offers: true, ..Census::default() });
 }
 
+#[test]
+fn a_nested_score_that_reaches_its_bound_keeps_its_last_bit() {
+    check_history(1_700_103, &mut Census { has_offers: true, ..Census::default() });
+}
+
 fn check_histories(count: u64, mut census: Census) {
     super::seeds(count).for_each(|seed| check_history(seed, &mut census));
     println!("{} searches", census.searches);
