@@ -16,6 +16,7 @@ To end in the last case, the task would have to slow its clients' writes down. I
 
 **The second fix.** A task whose steps have been swamped by changes for 20 s has the leader delay each batch for its source, by 50 ms at first and by a second at most (`jobs/live/brake.rs`).
 The hold of a switch could not serve, since it is asked for once in a step, and a swamped step lasts longer than writes can wait. Clients that keep more in flight than the cluster applies in about two seconds are not slowed by this.
+On one core, the script's task had stood at half of its documents for over a minute when it was stopped after 150 s. It now switches after 80 s. On that core, 7 of 2,879 bulks timed out before, and 11 of 934 after.
 
 **The tests.** `a_switch_ends_though_edits_come_faster_than_it_can_follow_them` and `switch_never_ends_under_heavy_edits.py` are for the second fix. `the_scan_does_not_read_the_documents_that_have_been_followed` counts the bytes that the partitions send.
 

@@ -225,6 +225,8 @@ fn a_reindex_makes_its_destination_only_if_its_script_writes_there() {
             assert_eq!(rig.insist("POST /_reindex", &body.to_string()).await.0, status, "{script}");
             assert_eq!(rig.insist("GET /copy/_count", "").await.1["count"], json!(is_made.then_some(1)), "{script}");
         }
+        let body = json!({"source": {"index": "shop"}, "dest": {"index": "BAD"}, "script": "ctx.op = 'noop'"});
+        assert_eq!(rig.insist("POST /_reindex", &body.to_string()).await.0, 400);
     });
 }
 

@@ -271,3 +271,33 @@ fn a_patch_that_brings_a_field_is_judged_together_with_its_document() {
         );
     }
 }
+
+#[test]
+fn a_bulk_is_taken_whole_though_each_document_has_all_earlier_fields_and_a_new_one() {
+    for_seeds(1, shape, async |rig| {
+        let document = |id| item("index", id, Json::from_iter((0..=id).map(|it| (format!("a{it}"), json!(it)))));
+        assert_eq!(rig.must("POST /shop/_bulk", String::from_iter((0..900).map(document))).await["errors"], false);
+    });
+}
+
+/// Its gateway is so far away that no rival waits for as long as a try takes.
+#[test]
+fn a_bulk_brings_its_field_by_another_document_if_the_first_never_rests() {
+    let shape = || Shape::new(["g gcdt", "gcdt", "gcdt"]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 2).await;
+        let far = rig.cluster.impose(&[0], &[Condition::SlowNetwork(SECOND / 8)]);
+        let edit = async {
+            loop {
+                rig.send(1, "PUT /shop/_doc/0", None, "{}").await.unwrap();
+            }
+        };
+        let bulk = [0, 1].map(|id| item("update", id, json!({"script": "ctx._source.weight = 2"}))).concat();
+        tokio::select! {
+            biased;
+            () = edit => {}
+            answer = rig.send(0, "POST /shop/_bulk?timeout=1m", None, &bulk) => assert_eq!(answer.unwrap().1["errors"], false),
+        }
+        rig.cluster.lift(far);
+    });
+}

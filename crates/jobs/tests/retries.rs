@@ -119,12 +119,13 @@ fn a_task_whose_gateway_stalls_as_it_begins_does_its_work() {
                 let key = Some(&line[..]).filter(|_| id % 2 == 1);
                 rig.send(node, &line, key, r#"{"script": {"id": "add"}}"#).await.unwrap()
             };
-            // One whose key may have been forgotten is refused.
-            let (_, task) = match send(0).await {
-                (503, _) => send(1).await,
-                answer => answer,
-            };
-            assert_eq!(rig.wait_for(&task).await["updated"], 1);
+            let (status, mut task) = send(0).await;
+            // It was refused, or may yet take effect. Once it has, its document no longer matches.
+            if status >= 500 {
+                sleep(30 * SECOND).await;
+                task = send(1).await.1;
+            }
+            rig.wait_for(&task).await;
         };
         stall_until_pins_have_ended(rig, (SECOND / 300, 80 * SECOND), update).await;
     });
@@ -144,6 +145,7 @@ fn an_early_copy_does_not_fail_a_request_by_a_query() {
                 assert_eq!((status, &answer["created"]), (200, &json!(6)), "{answer}");
             };
             join_all([(0, 0), (1, round)].map(send)).await;
+            rig.must(&format!("DELETE /{dest}"), "").await;
         }
     });
 }

@@ -179,6 +179,13 @@ impl BatchTask {
                 self.gateway.queue.timing.observe(departed.elapsed());
             }
             match self.propose(&sliced, roster, stagers).await {
+                Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Overtaken(_)), .. }))
+                    if self.requests[0].gives_up() =>
+                {
+                    self.unstage(&sliced);
+                    let reason = "not applied: other clients keep changing a document to which it brings a new field";
+                    return Err(ErrorKind::Overloaded.because(reason).into());
+                }
                 Ok(
                     Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated | Outcome::Overtaken(_)), .. })
                     | Verdict::Expired,
@@ -308,7 +315,7 @@ impl BatchTask {
         let aims = awaited.map(|request| async move {
             let Request { writes, keyed, limits, account, deadline, .. } = &request;
             let Request { which_try, id_seed, .. } = request;
-            let terms = Terms { is_fresh: true, which_try, id_seed, has_conceded: request.has_conceded() };
+            let terms = Terms { is_fresh: true, which_try, id_seed, conceded: request.conceded() };
             match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {

@@ -69,15 +69,17 @@ pub(super) struct Bill {
     pub cost: u64,
     /// Each is compared with every path of the mapping, also with those that later writes bring.
     pub keys: u64,
+    /// So many of those comparisons are part of `cost` already.
+    pub compared: u64,
 }
 
 impl Bill {
     fn and(self, other: Bill) -> Bill {
-        Bill { cost: self.cost + other.cost, keys: self.keys + other.keys }
+        Bill { cost: self.cost + other.cost, keys: self.keys + other.keys, compared: self.compared + other.compared }
     }
 
     fn with(self, paths: u64) -> u64 {
-        self.cost + self.keys * paths
+        self.cost + (self.keys * paths).saturating_sub(self.compared)
     }
 }
 

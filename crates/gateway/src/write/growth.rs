@@ -10,20 +10,32 @@ use crate::write::present::Present;
 use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
 use epochal_model::{Action, Epoch, Write};
 use std::collections::BTreeSet;
-use tokio::time::timeout_at;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
 
-/// After so many defeats a request brings no field by a document that has an id, and those of its writes that need one fail for
-/// now. Each try is staged anew, and counts against the partitions' throttles, so only a request that comes to no more than
-/// `BYTES_TO_RESTAGE` has more than the fewest.
+/// After so many defeats a request brings no field by the documents that others have changed. Its writes to them fail for now,
+/// unless another brings what they need. Each try is staged anew, and counts against the partitions' throttles, so only a request
+/// that comes to no more than `BYTES_TO_RESTAGE` has more than the fewest.
 const FEWEST_DEFEATS: usize = 3;
 const MOST_DEFEATS: usize = 16;
 const BYTES_TO_RESTAGE: usize = 64 << 10;
+/// The leader may have a request wait 2 seconds for earlier ones, and then for the pauses that their fields make.
+pub(super) const TIME_FOR_A_TURN: Duration = Duration::from_secs(3);
 /// A larger write may leave no room in its document for another.
 const MAX_SMALL_EDIT: usize = 16 << 10;
 
 impl Request {
-    pub(super) fn has_conceded(&self) -> bool {
-        self.defeats >= (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS)
+    fn bearable_defeats(&self) -> usize {
+        (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS)
+    }
+
+    pub(super) fn conceded(&self) -> &[DocumentHash] {
+        if self.defeats >= self.bearable_defeats() { &self.contested } else { &[] }
+    }
+
+    /// Whether it is to be refused as a whole after its last defeat.
+    pub(super) fn gives_up(&self) -> bool {
+        self.defeats >= 3 * self.bearable_defeats() || Instant::now() > self.contest_ends
     }
 
     /// See [`Batch::contestant`](epochal_coordinator::Batch::contestant).
@@ -33,6 +45,7 @@ impl Request {
 
     /// For one that was overtaken in an epoch. Tells whether it now has a later premise, since its documents have not changed.
     pub(super) async fn renew_premise(&mut self, gateway: &Shared, overtaken: Epoch) -> bool {
+        let mut changed = Vec::new();
         let read_again = async {
             self.claim.reopen().then_some(())?;
             gateway.watermarks.confirm(overtaken).await;
@@ -41,11 +54,15 @@ impl Request {
             let mut present = Present::new(gateway, &view, keys, BTreeSet::new(), self.account.part()).await;
             let epoch = present.epoch();
             for (index, id, seq) in &self.targets.met {
-                (present.get((*index, id)).await.ok()?.map(|document| document.seq) == *seq).then_some(())?;
+                if present.get((*index, id)).await.ok()?.map(|document| document.seq) != *seq {
+                    changed.push(DocumentHash::of(*index, id));
+                }
             }
-            Some(epoch)
+            changed.is_empty().then_some(epoch)
         };
         let unchanged_at = timeout_at(self.deadline, read_again).await.ok().flatten();
+        self.contested.append(&mut changed);
+        self.contested.sort();
         self.defeats += usize::from(unchanged_at.is_none());
         unchanged_at.zip(self.targets.growth.as_mut()).map(|(epoch, growth)| growth.premise.epoch = epoch).is_some()
     }

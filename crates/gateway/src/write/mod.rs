@@ -37,7 +37,7 @@ use crate::write::targets::Targets;
 use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::Roster;
+use epochal_coordinator::{DocumentHash, Roster};
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
     Account, Action, ApiKey, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Provenance, Quota, Write, WriteOutcome,
@@ -86,6 +86,10 @@ pub(crate) struct Request {
     pub deadline: Instant,
     /// How often another write has changed a document by which it [brings a field](growth).
     defeats: usize,
+    /// Those documents, ascending.
+    contested: Vec<DocumentHash>,
+    /// After a later defeat it is refused, rather than left with an unknown outcome.
+    contest_ends: Instant,
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
@@ -127,7 +131,7 @@ impl Gateway {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, has_conceded: false };
+        let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, conceded: &[] };
         let mut targets =
             match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), terms, deadline).await {
                 Ok(targets) => targets,
@@ -269,7 +273,7 @@ impl Gateway {
         account.charge(memory)?;
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let terms = Terms { is_fresh: false, which_try, id_seed, has_conceded: false };
+        let terms = Terms { is_fresh: false, which_try, id_seed, conceded: &[] };
         let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, terms, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
@@ -297,6 +301,8 @@ impl Gateway {
             which_try,
             deadline,
             defeats: 0,
+            contested: Vec::new(),
+            contest_ends: deadline - growth::TIME_FOR_A_TURN.min(timeout * 3 / 4),
             claim: claim.clone(),
             reply,
             size,

@@ -20,7 +20,7 @@ use crate::write::targets::{Stretch, Targets, out_of_time, work_to_read};
 use crate::write::turn::Turn;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
-use epochal_coordinator::{Catalog, Growth, Impact, Premise, Target};
+use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, Premise, Target};
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_GROWN_COST};
 use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Write, WriteOutcome};
 use epochal_platform::Deadline;
@@ -30,13 +30,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How a request is to be aimed.
 #[derive(Clone, Copy)]
-pub(crate) struct Terms {
+pub(crate) struct Terms<'a> {
     /// If not, the catalog that the gateway already has is tried first.
     pub is_fresh: bool,
     pub which_try: Try,
     pub id_seed: u128,
-    /// Whether others have changed its documents so often that it no longer relies on any.
-    pub has_conceded: bool,
+    /// The documents that others have changed so often that it no longer relies on them.
+    pub conceded: &'a [DocumentHash],
 }
 
 /// What a request's earlier writes make of a document that it writes again.
@@ -90,7 +90,7 @@ impl Shared {
     /// are refused or guarded. The view must be fresh, and the one that gave the targets. The caller sets the time limit.
     pub(super) async fn rehearse(
         &self,
-        (writes, terms): (&[Write], Terms),
+        (writes, terms): (&[Write], Terms<'_>),
         view: &View,
         targets: &mut Targets,
         limits: Option<&epochal_model::ApiKey>,
@@ -165,7 +165,8 @@ impl Shared {
                 deadline,
             };
             let again = key.filter(|key| last_writes[key] > position);
-            if is_sure && (earlier.is_open || terms.has_conceded && key.is_some()) {
+            let is_conceded = |(index, id): Key| terms.conceded.binary_search(&DocumentHash::of(index, id)).is_ok();
+            if is_sure && (earlier.is_open || key.is_some_and(is_conceded)) {
                 targets.guarded.insert(position);
             } else if again.is_some() || reads_source || turn.spells_out_a_new_field()? {
                 let found = if let Some(key) = key { present.get(key).await? } else { None };

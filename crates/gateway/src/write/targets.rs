@@ -127,7 +127,7 @@ impl Shared {
         keyed: Option<&Keyed>,
         limits: Option<&Arc<ApiKey>>,
         account: &Account,
-        terms: Terms,
+        terms: Terms<'_>,
         deadline: Instant,
     ) -> Result<Targets, Stop> {
         let (mut uncreatable, mut fresh) = (BTreeMap::new(), terms.is_fresh);

@@ -124,7 +124,13 @@ impl<'a, 'b> Turn<'a, 'b> {
             return new;
         };
         if self.purse.is_some() && !is_prepaid {
-            put_on(self.tab, (self.position, self.cost), &forecast, source.unwrap_or_default());
+            put_on(
+                self.tab,
+                (self.position, self.cost),
+                &forecast,
+                source.unwrap_or_default(),
+                self.discovery.schema(),
+            );
         }
         Some(Document { cost: Since(forecast.outcome.ok()?), ..new? })
     }
@@ -176,7 +182,7 @@ impl<'a, 'b> Turn<'a, 'b> {
                 (None, None) => check(news).and_then(|()| take_room()),
                 (None, Some(purse)) => Err(purse.refuse()),
                 (Some(forecast), Some(purse)) => {
-                    put_on(&mut tab, of_deciding, &forecast, source);
+                    put_on(&mut tab, of_deciding, &forecast, source, grown);
                     purse.pay(&mut tab, (index, grown, after - before), take_room).inspect_err(|_| _ = tab.bills.pop())
                 }
             }
@@ -318,9 +324,9 @@ impl<'a, 'b> Turn<'a, 'b> {
 }
 
 /// Adds the write at a position, which has cost so much to decide.
-fn put_on(tab: &mut Tab, (position, cost): (u32, u64), forecast: &Forecast, source: &[u8]) {
+fn put_on(tab: &mut Tab, (position, cost): (u32, u64), forecast: &Forecast, source: &[u8], schema: &Schema) {
     let keys = source.iter().filter(|&&byte| byte == b':').count() as u64;
-    tab.bills.push((position, Bill { cost: cost + forecast.cost, keys }));
+    tab.bills.push((position, Bill { cost: cost + forecast.cost, keys, compared: keys * schema.fields.len() as u64 }));
     tab.columns.extend(&forecast.columns);
     tab.columns.sort();
     tab.columns.dedup();

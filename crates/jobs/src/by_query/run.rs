@@ -232,7 +232,8 @@ impl Run<'_> {
             look_ahead,
             fractions,
         };
-        if self.job.missing_destination(&progress).is_some() {
+        if let Some(Destination { index, .. }) = self.job.missing_destination(&progress) {
+            epochal_model::check_index_name(index).map_err(|error| Failure::from(error).about(index))?;
             let (account, pin) = (self.step.request().account.part(), progress.scroll.pin());
             // The first step meets any failure again.
             let try_out = async {
