@@ -1,6 +1,6 @@
 # A first choice expired before its request's key
 
-**How it showed.** It was a lead from an independent reading of [the fix for four requests](v8-four-requests-ignored-idempotency-keys.md). A test of the coordinator's state bore it out.
+**How it showed.** It was a lead from an independent reading of [the fix for four requests](v8-four-requests-ignored-idempotency-keys.md). Its test was not run on the old code.
 
 **The cause.** The choice was kept for ten minutes from the first copy. If that died before it acted, and a copy nine minutes later did, a retry three minutes after that chose again. It could cancel later tasks, or be told an API key that had never been added.
 

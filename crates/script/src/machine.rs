@@ -336,6 +336,14 @@ impl<'a> Machine<'a> {
             {
                 self.heap.equals(a, b, 0)? == matches!(op, Op::Equal | Op::Same)
             }
+            // Painless would go by its low bits. A search stores nothing, so it may have the right answer.
+            (Op::Less | Op::AtMost | Op::Greater | Op::AtLeast, Value::BigInteger(digits), other)
+            | (Op::Less | Op::AtMost | Op::Greater | Op::AtLeast, other, Value::BigInteger(digits))
+                if self.document.is_some() && other.as_long().is_some() =>
+            {
+                let is_less = (a == other) != self.heap.str(digits).starts_with('-');
+                is_less == matches!(op, Op::Less | Op::AtMost)
+            }
             (_, Value::BigInteger(digits), Value::Double(..)) => {
                 return self.heap.parse_number(Type::double, digits).and_then(|a| self.operate(op, a, b));
             }

@@ -205,9 +205,13 @@ fn a_script_keeps_unsigned_longs_apart_that_one_double_stands_for() {
     let buckets = sellers.map(|seller| json!({"key": seller.to_string(), "doc_count": 1}));
     assert_eq!(found["aggregations"]["by"]["buckets"], json!(buckets));
     assert_eq!(found["aggregations"]["most"]["value"], u64::MAX as f64);
-    for (test, count) in
-        [("V == params.id", 1), ("[params.id].contains(V)", 1), ("V > 100", 2), ("Math.log(1 + V) > 5", 2)]
-    {
+    for (test, count) in [
+        ("V == params.id", 1),
+        ("[params.id].contains(V)", 1),
+        ("V > 100", 2),
+        ("5 < params.id && params.id >= 5", 2),
+        ("Math.log(1 + V) > 5", 2),
+    ] {
         let script = json!({"source": test.replace('V', "doc['seller'].value"), "params": {"id": u64::MAX}});
         assert_eq!(
             client.post("/shop/_count", json!({"query": {"script": {"script": script}}})).ok()["count"],
