@@ -17,5 +17,6 @@ The importer looked only at a field's own `type`. It took the members of a `flat
 
 Members of a `flat_object` are keywords, and those of `rank_features` are numbers. Every type that indexes a column has a say: any of whole numbers forbids fractions, and any keyword keeps a whole number's
 leading zeros. A first fix kept every spelling, also for a `copy_to` into a text. An attack on it showed that pandas' `5.0` then became a string, to which a script added 1 and got "5.01".
+A second attack found that it overlooked `coerce` in the settings and in the targets of a `copy_to`, so those rows were refused.
 
 The tests are `the_cells_inside_a_flat_object_stay_as_they_are_spelled` and `every_field_that_indexes_a_column_has_a_say_in_how_it_is_read`. The cost is that such a file may now need `--cut-fractions`.

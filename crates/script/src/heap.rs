@@ -244,8 +244,10 @@ impl Heap {
 
     fn hash(&mut self, key: Value, depth: u32) -> Outcome<u64> {
         self.charge(8)?;
-        Ok(match key {
-            Value::Text(span, _) => self.charge(span.len as usize / 8).map(|()| xxh3_64(self.str(span).as_bytes()))?,
+        Ok(match self.exact(key) {
+            Value::Text(span, _) | Value::BigInteger(span) => {
+                self.charge(span.len as usize / 8).map(|()| xxh3_64(self.str(span).as_bytes()))?
+            }
             Value::List(_) if depth < 2 => {
                 let add = |heap: &mut Heap, sum: u64, it| Ok(sum.wrapping_mul(31) ^ heap.hash(it, depth + 1)?);
                 self.items(key)?.into_iter().try_fold(1, |sum, it| -> Outcome<u64> { add(self, sum, it) })?

@@ -75,6 +75,11 @@ impl Heap {
         (!self.str(span).contains(['.', 'e', 'E'])).then_some(span)
     }
 
+    /// Such a doc value as the whole number that it is. Any other value stays.
+    pub fn exact(&mut self, value: Value) -> Value {
+        if self.is_version_8 { value } else { self.big_integer(value).map_or(value, Value::BigInteger) }
+    }
+
     /// The JSON of the scalar that begins there.
     pub fn spelling(&self, start: u32) -> Span {
         let rest = &self.text.as_bytes()[start as usize..];

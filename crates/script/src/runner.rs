@@ -4,7 +4,7 @@ use crate::dates::Class;
 use crate::formula::Formula;
 use crate::heap::{ELEMENT, Heap, MAX_IDLE_BYTES, Outcome, Span, Value};
 use crate::machine::Machine;
-use crate::tree::Method as M;
+use crate::tree::{Method as M, Type};
 use crate::{Fault, MAX_RUN_COST, Program, compile};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
@@ -188,7 +188,11 @@ impl Runner {
 
     /// For a score, or a sort by numbers.
     pub fn number(&mut self, of: &mut dyn DocValues, score: f64) -> Result<f64, Error> {
-        self.run(of, score, |_, value| if value == Value::Void { Ok(0.0) } else { value.to_double() })
+        self.run(
+            of,
+            score,
+            |heap, value| if value == Value::Void { Ok(0.0) } else { rounded(heap, value)?.to_double() },
+        )
     }
 
     /// For a sort of either kind.
@@ -241,8 +245,8 @@ impl Runner {
                 out.push(match (wanted.kind, item) {
                     (FieldKind::Keyword, _) => Keyword(heap.printed(item)?),
                     (FieldKind::Long, Value::Long(whole) | Value::Date(whole, ..)) => Number(whole),
-                    (FieldKind::Long, _) => Number(as_metric(item)? as i64),
-                    _ => Number(number::from_f64(as_metric(item)?)),
+                    (FieldKind::Long, _) => Number(as_metric(rounded(heap, item)?)? as i64),
+                    _ => Number(number::from_f64(as_metric(rounded(heap, item)?)?)),
                 });
             }
             Ok(())
@@ -448,6 +452,11 @@ fn push_text(heap: &mut Heap, text: &str) -> Span {
     let span = Span { start: heap.text.len() as u32, len: text.len() as u32 };
     heap.text.push_str(text);
     span
+}
+
+/// A result that is wanted as a double may be a whole number of any size.
+fn rounded(heap: &mut Heap, value: Value) -> Outcome<Value> {
+    if let Value::BigInteger(digits) = value { heap.parse_number(Type::double, digits) } else { Ok(value) }
 }
 
 /// `None` for a whole number that no `long` can hold.

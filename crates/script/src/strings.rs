@@ -97,7 +97,7 @@ impl Heap {
     /// Java's `compareTo`.
     pub fn compare(&mut self, a: Value, b: Value) -> Outcome<i32> {
         self.charge(20)?;
-        Ok(match (a, b) {
+        Ok(match (self.exact(a), self.exact(b)) {
             (Value::Text(a, _), Value::Text(b, _)) => {
                 self.charge((a.len + b.len) as usize)?;
                 let (a, b) = (self.str(a).encode_utf16(), self.str(b).encode_utf16());

@@ -208,6 +208,8 @@ fn a_script_keeps_unsigned_longs_apart_that_one_double_stands_for() {
     for (test, count) in [
         ("V == params.id", 1),
         ("[params.id].contains(V)", 1),
+        ("new HashSet([params.id]).contains(V)", 1),
+        ("V.compareTo(params.id) < 0", 1),
         ("V > 100", 2),
         ("5 < params.id && params.id >= 5", 2),
         ("Math.log(1 + V) > 5", 2),

@@ -251,3 +251,17 @@ fn every_field_that_indexes_a_column_has_a_say_in_how_it_is_read() {
     assert_eq!(client.get("/shop/_source/b").ok()["zip"], 5);
     assert_eq!(client.get("/shop/_source/a").ok(), json!({"zip": "01067", "sold": 1234.5, "by": {"post": 2345.5}}));
 }
+
+#[test]
+fn no_number_is_put_in_quotes_for_an_index_that_refuses_those() {
+    let zip = json!({"type": "integer", "fields": {"raw": {"type": "keyword"}}});
+    let index = json!({"settings": {"mapping.coerce": false}, "mappings": {"properties": {"zip": zip}}});
+    let template = json!({"index_patterns": ["sh*"], "template": index});
+    for (path, body) in [("/shop", index), ("/_index_template/shop", template)] {
+        let server = Server::start();
+        let client = server.client();
+        client.put(path, body).ok();
+        stdout(import(&client, "town,zip\nDresden,01067\n", &[]));
+        assert_eq!(count(&client, json!({"term": {"zip": 1067}})), 1);
+    }
+}

@@ -30,6 +30,8 @@ pub enum Type {
 pub struct Mapping {
     pub json: Value,
     pub exists: bool,
+    /// Whether its settings have fields refuse numbers in quotes.
+    pub refuses_quotes: bool,
 }
 
 /// What a mapping has for a name.
@@ -82,10 +84,13 @@ impl fmt::Display for Type {
 
 impl Mapping {
     pub fn read(gateways: &mut Gateways, name: &str) -> Result<Mapping> {
+        let refuses_quotes = |of: &Value| is_off(&of["settings"]["index"]["mapping"]["coerce"]);
         if gateways.has_index(name)? {
             let index = destination(gateways, name)?;
             let mut indexes: Value = gateways.ask("GET", &format!("/{}/_mapping", segment(&index)), "")?;
-            return Ok(Mapping { json: indexes[&index]["mappings"].take(), exists: true });
+            let settings: Value = gateways.ask("GET", &format!("/{}/_settings", segment(&index)), "")?;
+            let refuses_quotes = refuses_quotes(&settings[&index]);
+            return Ok(Mapping { json: indexes[&index]["mappings"].take(), exists: true, refuses_quotes });
         }
         let composable: Value = gateways.ask("GET", "/_index_template", "")?;
         let legacy: Map<String, Value> = gateways.ask("GET", "/_template", "")?;
@@ -95,7 +100,11 @@ impl Mapping {
         let composable = items(&composable["index_templates"]).map(|it| &it["index_template"]).filter(fits);
         let template = composable.max_by_key(|it| it["priority"].as_u64()).map(|it| &it["template"]);
         let template = template.or(legacy.values().find(fits));
-        Ok(Mapping { json: template.map(|it| it["mappings"].clone()).unwrap_or_default(), exists: false })
+        Ok(Mapping {
+            json: template.map(|it| it["mappings"].clone()).unwrap_or_default(),
+            exists: false,
+            refuses_quotes: template.is_some_and(refuses_quotes),
+        })
     }
 
     pub fn slot(&self, name: &str) -> Slot<'_> {
@@ -122,8 +131,14 @@ impl Mapping {
         around.any(|slot| matches!(slot, Slot::Mapped(definition) if member_of(definition).is_some()))
     }
 
-    /// The types that also index a field's values: those of its multi-fields, and of the mapped fields that it is copied to.
-    pub fn other_types(&self, definition: &Value) -> Vec<Type> {
+    /// Whether a field takes a number in quotes.
+    pub fn takes_quotes(&self, definition: &Value) -> bool {
+        let is_text = matches!(definition["type"].as_str(), Some("keyword" | "text"));
+        is_text || !definition.get("coerce").map_or(self.refuses_quotes, is_off)
+    }
+
+    /// The fields that also index a field's values: its multi-fields, and the mapped fields that it is copied to.
+    pub fn others(&self, definition: &Value) -> Vec<Value> {
         let multi_fields =
             |of: &Value| Vec::from_iter(of["fields"].as_object().into_iter().flat_map(Map::values).cloned());
         let mut others = multi_fields(definition);
@@ -132,7 +147,7 @@ impl Mapping {
                 others.extend(multi_fields(target).into_iter().chain([target.clone()]));
             }
         }
-        others.iter().filter_map(|other| Type::like(other["type"].as_str()?)).collect()
+        others
     }
 
     /// What the dynamic templates make of a new field with values of some type.

@@ -15,7 +15,8 @@ fn read_into(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(
     let mut file = tempfile::NamedTempFile::with_suffix(".txt")?;
     file.write_all(text.as_ref())?;
     let input = Input::open(file.path(), options.encoding)?;
-    let plan = Plan::make(&input, file.path(), &Mapping { json: mappings, exists: true }, &options)?;
+    let plan =
+        Plan::make(&input, file.path(), &Mapping { json: mappings, exists: true, refuses_quotes: false }, &options)?;
     let mut records = plan.records(input.text(&ProgressBar::hidden())?, &options)?;
     let (mut documents, mut text) = (Vec::new(), Vec::new());
     while let Some(record) = records.next(&mut text)? {

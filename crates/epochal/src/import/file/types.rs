@@ -194,8 +194,11 @@ impl<'a> Field<'a> {
         let choice = match kind {
             Some(Type::Date) if definition["format"].is_string() => self.choice(Type::Date, Conversion::OwnFormat),
             Some(kind) => {
-                let other_types = &mapping.other_types(definition);
-                let keeps_zeros = other_types.contains(&Type::Keyword) && definition["coerce"] != false;
+                let others = mapping.others(definition);
+                let other_types =
+                    &Vec::from_iter(others.iter().filter_map(|other| Type::like(other["type"].as_str()?)));
+                let keeps_zeros = other_types.contains(&Type::Keyword)
+                    && others.iter().chain([definition]).all(|it| mapping.takes_quotes(it));
                 Field { other_types, keeps_zeros, ..*self }.as_type(kind, true)?
             }
             None => self.choice(Type::Text, Conversion::Text),
