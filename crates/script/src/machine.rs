@@ -478,6 +478,7 @@ impl<'a> Machine<'a> {
             (_, Method::toString, []) => Some(self.heap.string_of(owner)?),
             (_, Method::equals, &[other]) => Some(Value::Boolean(self.heap.equals(owner, other, 0)?)),
             (_, Method::compareTo, &[other]) => {
+                let (owner, other) = self.heap.exact_if_both_are_large(owner, other);
                 let other = if self.heap.is_version_8 { other } else { other.assigned_to(owner.primitive_type())? };
                 Some(Value::Int(self.heap.compare(owner, other)?))
             }

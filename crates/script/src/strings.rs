@@ -94,10 +94,18 @@ impl Heap {
         self.compare(a, b)
     }
 
+    /// Beside any other number, a large doc value stays a double.
+    pub fn exact_if_both_are_large(&mut self, a: Value, b: Value) -> (Value, Value) {
+        match (self.exact(a), self.exact(b)) {
+            both @ (Value::BigInteger(_), Value::BigInteger(_)) => both,
+            _ => (a, b),
+        }
+    }
+
     /// Java's `compareTo`.
     pub fn compare(&mut self, a: Value, b: Value) -> Outcome<i32> {
         self.charge(20)?;
-        Ok(match (self.exact(a), self.exact(b)) {
+        Ok(match self.exact_if_both_are_large(a, b) {
             (Value::Text(a, _), Value::Text(b, _)) => {
                 self.charge((a.len + b.len) as usize)?;
                 let (a, b) = (self.str(a).encode_utf16(), self.str(b).encode_utf16());

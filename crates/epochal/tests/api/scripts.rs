@@ -210,6 +210,7 @@ fn a_script_keeps_unsigned_longs_apart_that_one_double_stands_for() {
         ("[params.id].contains(V)", 1),
         ("new HashSet([params.id]).contains(V)", 1),
         ("V.compareTo(params.id) < 0", 1),
+        ("V.compareTo(5) > 0", 2),
         ("V > 100", 2),
         ("5 < params.id && params.id >= 5", 2),
         ("Math.log(1 + V) > 5", 2),
