@@ -400,11 +400,42 @@ fn holds_with_stopped_clocks_if_the_machines_own_seat_is_vacated() {
     assert_holds(Succession { has_clocks: false, ..Succession::new(None, 2) }.checker().threads(4));
 }
 
+/// Member 0 restarts twice beside a vacant seat, and forgets its first claim, which the old machine remembers.
+/// The search needs a fourth claim and minutes to find this history.
+fn assert_a_forgotten_claim_hides_no_fork(has_clocks: bool) {
+    use Step::*;
+    let model = Succession { max_restarts: 2, max_claims: 4, has_clocks, ..Succession::new(None, 1) };
+    let recover = |process, machine, has_one_peer, calls| vec![Recover { process, machine, has_one_peer }; calls];
+    let history = [
+        vec![Reseat { machine: 2 }],
+        recover(3, 3, true, 3),
+        vec![Greet { from: 0, to: 1 }, Restart(0)],
+        recover(0, 2, true, 1),
+        vec![Greet { from: 1, to: 2 }],
+        recover(2, 2, true, 3),
+        vec![Restart(0)],
+        recover(0, 3, true, 2),
+        recover(0, 2, false, 4),
+        recover(0, 3, false, 1),
+        vec![Reseat { machine: 3 }, Work(1, 3), Greet { from: 2, to: 1 }],
+    ];
+    let mut state = model.init_states()[0];
+    for step in history.concat() {
+        state = model.next_state(&state, step).unwrap_or(state);
+        assert!((model.property(SUCCEEDS).condition)(&model, &state), "a fork is hidden after {step:?}");
+    }
+}
+
 #[test]
-#[ignore = "it takes minutes"]
-fn with_stopped_clocks_a_member_that_forgets_its_own_claim_too_hides_a_fork() {
-    let model = Succession { max_claims: 4, has_clocks: false, ..Succession::new(None, 1) };
-    model.checker().threads(4).spawn_dfs().join().assert_any_discovery(SUCCEEDS);
+fn a_forgotten_claim_hides_no_fork() {
+    assert_a_forgotten_claim_hides_no_fork(true);
+}
+
+/// This bug is open: see `docs/open-bugs.md`.
+#[test]
+#[should_panic(expected = "a fork is hidden")]
+fn nor_does_it_with_stopped_clocks() {
+    assert_a_forgotten_claim_hides_no_fork(false);
 }
 
 #[test]

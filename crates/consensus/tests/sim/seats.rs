@@ -16,6 +16,14 @@ pub async fn vacate(cluster: &Cluster) -> [usize; 3] {
     line
 }
 
+/// Vacates a seat, commits without it, and kills one of the two who did. Returns the other, that one, and the absent one.
+async fn lose_a_survivor(cluster: &Cluster) -> [usize; 3] {
+    let line @ [_, lost, _] = vacate(cluster).await;
+    cluster.commit(3).await;
+    cluster.machines[lost].kill();
+    line
+}
+
 #[test]
 fn either_survivor_recovers_from_the_other_with_any_disk() {
     check(3, async |cluster| {
@@ -96,9 +104,7 @@ fn one_bad_link_costs_no_seat() {
 fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
     for overrules_itself in [false, true] {
         check(3, async |cluster| {
-            let [survivor, lost, absent] = vacate(&cluster).await;
-            cluster.commit(3).await;
-            cluster.machines[lost].kill();
+            let [survivor, lost, absent] = lose_a_survivor(&cluster).await;
             cluster.world.heal();
             assert!(cluster.propose(survivor).await.1.is_err());
             cluster.holds(5 * SECOND, "nobody leads", || !cluster.leads(survivor) && !cluster.leads(absent)).await;
@@ -117,9 +123,7 @@ fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
 fn an_operators_word_to_the_survivor_also_ends_the_recovery_of_the_vacant_seat() {
     check(3, async |mut cluster| {
         cluster.has_version_9 = true;
-        let [survivor, lost, absent] = vacate(&cluster).await;
-        cluster.commit(3).await;
-        cluster.machines[lost].kill();
+        let [survivor, lost, absent] = lose_a_survivor(&cluster).await;
         cluster.world.heal();
         cluster.start(absent).await;
         cluster.start_without(survivor, lost).await;
@@ -134,9 +138,7 @@ fn an_operators_word_to_the_survivor_also_ends_the_recovery_of_the_vacant_seat()
 fn an_operators_word_to_the_vacant_seat_also_ends_the_recovery_of_the_survivor() {
     check(3, async |mut cluster| {
         cluster.has_version_9 = true;
-        let [survivor, lost, absent] = vacate(&cluster).await;
-        cluster.commit(3).await;
-        cluster.machines[lost].kill();
+        let [survivor, lost, absent] = lose_a_survivor(&cluster).await;
         cluster.start(survivor).await;
         cluster.world.heal();
         cluster.start_without_for_good(absent, lost).await;
@@ -149,9 +151,7 @@ fn an_operators_word_to_the_vacant_seat_also_ends_the_recovery_of_the_survivor()
 fn an_operators_word_also_reaches_a_seat_that_was_about_to_vote_again() {
     check(3, async |mut cluster| {
         cluster.has_version_9 = true;
-        let [survivor, lost, absent] = vacate(&cluster).await;
-        cluster.commit(3).await;
-        cluster.machines[lost].kill();
+        let [survivor, lost, absent] = lose_a_survivor(&cluster).await;
         cluster.world.heal();
         cluster.until("the seat is suspended", || cluster.seating(survivor) == Seating::Suspended(absent)).await;
         cluster.start(absent).await;
