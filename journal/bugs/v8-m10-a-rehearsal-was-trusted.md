@@ -40,5 +40,5 @@ A document that brings a field is analysed once more at its gateway, and its old
 ## What is left
 
 A gateway does not price an outgrown document, which can take seconds and gigabytes, nor one for which its request lacks the memory. Such a write maps its fields only at its second try, whose grant does for any document that may be stored.
-If it is too costly even for that, its fields stay. `outgrown_edit_chooses_the_type.py` is expected to fail.
+If it is too costly even for that, its fields stay. That has [since been fixed](v9-an-outgrown-edit-chose-a-type.md).
 By reading, so do they if, within the few epochs after the rehearsal, another request changes the mapping so that the document no longer fits, or a small script makes it many times as large. That was not shown.

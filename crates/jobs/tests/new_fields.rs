@@ -141,6 +141,40 @@ fn a_write_that_is_too_costly_maps_nothing() {
     });
 }
 
+#[test]
+fn an_edit_of_an_outgrown_document_maps_its_field_just_if_it_is_stored() {
+    let shape = || Shape::new(["gcdt"; 3]).with_sets(1).with_memory(2 << 30);
+    for_seeds(1, shape, async |rig| {
+        let mapping = |views| {
+            let fields = Json::from_iter((0..views).map(|view| (format!("v{view}"), json!({"type": "text"}))));
+            json!({"properties": {"text": {"type": "text", "fields": fields}}})
+        };
+        rig.must("PUT /shop", json!({"mappings": mapping(0)})).await;
+        for (id, dashes) in [("far", 2_000_000), ("near", 1_000_000)] {
+            rig.must(&format!("PUT /shop/_doc/{id}"), json!({"text": "-".repeat(dashes)})).await;
+        }
+        rig.must("PUT /shop/_mapping", mapping(150)).await;
+        for (id, body, expected, mapped) in [
+            ("far", json!({"doc": {"weight": 2}}), 400, Json::Null),
+            ("far", json!({"script": "ctx._source.weight = 2"}), 400, Json::Null),
+            ("near", json!({"doc": {"weight": 2.5}}), 200, json!("float")),
+        ] {
+            let (status, answer) = rig.insist(&format!("POST /shop/_update/{id}?timeout=1m"), &body.to_string()).await;
+            assert_eq!((status, type_of(rig, "weight").await), (expected, mapped), "{body}: {answer}");
+        }
+    });
+}
+
+#[test]
+fn a_lone_script_adds_a_field_to_a_large_document_on_the_smallest_nodes() {
+    let shape = || Shape::new(["gcdt"; 3]).with_sets(1).with_memory(768 << 20);
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop/_doc/1?timeout=1m", json!({"text": "-".repeat(4_800_000)})).await;
+        rig.must("POST /shop/_update/1?timeout=1m", json!({"script": "ctx._source.weight = 2"})).await;
+        assert_eq!(rig.get("/shop/_count?q=weight:2").await["count"], 1);
+    });
+}
+
 /// The patches of a large document use up all that their request is granted.
 #[test]
 fn an_item_that_gets_a_429_for_its_cost_maps_nothing() {

@@ -365,8 +365,9 @@ impl BatchTask {
                 let grant = rest_of(grant, prepaid);
                 allowance += prepaid;
                 allowance += grant.allowance + if request.targets.estimate.is_amplified() { grant.max_draw } else { 0 };
-                // By this the leader knows a last try.
-                allowance += grant.outgrown.0.filter(|_| request.which_try == Try::Last).unwrap_or(0);
+                // By this the leader knows a last try. One that its gateway has refused needs no lull.
+                let needs_lull = request.which_try == Try::Last && !request.targets.refusals.contains_key(&0);
+                allowance += grant.outgrown.0.filter(|_| needs_lull).unwrap_or(0);
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
                     *counts.entry((RESULTS, partition)).or_default() += 1;
@@ -565,7 +566,7 @@ impl Shared {
 impl Request {
     /// Its sender, if it is one. A restore has the same grant, but only an operator can ask for that.
     fn second_try(&self) -> Option<Sender> {
-        let write = self.writes.first().filter(|_| self.which_try != Try::First)?;
+        let write = self.writes.first().filter(|_| !self.which_try.is_first())?;
         match write.extras.as_ref().and_then(|extras| extras.provenance.0.as_ref()) {
             Some(Provenance::Backup) => None,
             _ if write.action == Action::Reissue => Some(Sender::Cluster),

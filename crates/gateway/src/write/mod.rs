@@ -178,7 +178,8 @@ impl Gateway {
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
-            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::First, left)).await?;
+            outcomes =
+                Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::FirstAgain, left)).await?;
         }
         // The key keeps this result, so it must not be one that asks for a retry with the same key.
         if let ([WriteOutcome { result: Err(error), .. }], Some(_)) = (&mut outcomes[..], key)
@@ -258,7 +259,7 @@ impl Gateway {
         // Its batch may go on after the client has been answered.
         let account = account.part();
         let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
-        let window = if which_try != Try::First {
+        let window = if !which_try.is_first() {
             let line = match which_try {
                 Try::Last => Line::ToALull,
                 _ if writes[0].action == Action::Reissue => Line::ToReissue,
@@ -280,7 +281,7 @@ impl Gateway {
         };
         account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
         let mut turn = None;
-        if targets.estimate.is_amplified() && which_try == Try::First {
+        if targets.estimate.is_amplified() && which_try.is_first() {
             // Those that wait here are no sign of an overload.
             drop(ticket);
             turn = Some(

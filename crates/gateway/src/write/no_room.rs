@@ -10,10 +10,12 @@ use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_wr
 use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
 use std::collections::BTreeMap;
 
-/// Which of a request's tries it is. In all but the first, its first write has a grant of its own, and any others are refusals.
+/// Which of a request's tries it is. From the second on, its first write has a grant of its own, and any others are refusals.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Try {
     First,
+    /// The same once more, for a write that has added a field which its rehearsal did not foresee.
+    FirstAgain,
     /// With enough for any document.
     Second,
     /// The same, but for one that would make other clients' writes time out.
@@ -23,6 +25,10 @@ pub(crate) enum Try {
 }
 
 impl Try {
+    pub(super) fn is_first(self) -> bool {
+        matches!(self, Try::First | Try::FirstAgain)
+    }
+
     /// The cluster's own writes and copies must get through, however busy it is.
     pub(super) fn second_of(write: &Write, version: ClusterVersion) -> Try {
         let is_copy = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some() || extras.mirrors.0);
@@ -40,7 +46,7 @@ impl Try {
     /// What its first write is granted, at a gateway with this memory budget.
     pub(super) fn grant(self, memory: usize) -> Option<Grant> {
         match self {
-            Try::First => None,
+            Try::First | Try::FirstAgain => None,
             Try::SecondBesideWrites => Some(Grant::for_any_write(memory).beside_writes()),
             Try::Second | Try::Last => Some(Grant::for_any_write(memory)),
         }

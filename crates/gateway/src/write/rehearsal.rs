@@ -22,7 +22,7 @@ use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, Premise, Target};
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_GROWN_COST};
-use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Write, WriteOutcome};
+use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Provenance, Write, WriteOutcome};
 use epochal_platform::Deadline;
 use epochal_script::compile;
 use epochal_source::Discovery;
@@ -126,13 +126,13 @@ impl Shared {
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
         let mut premise = Premise::at(present.epoch());
         let partitions = roster.layout.as_ref().ok_or_else(no_majority)?.partitions();
-        let mut purse = (is_sure && terms.which_try == Try::First)
+        let mut purse = (is_sure && terms.which_try.is_first())
             .then(|| Purse::new(self, writes, terms.id_seed, targets.estimate, partitions));
-        // The first try has found out whether a write is too costly. That takes its precedent, if partitions tell of it.
-        let max_pricing = match terms.which_try {
-            Try::First if is_sure => MAX_GROWN_COST,
-            Try::First => MAX_DOCUMENT_COST,
-            _ => MAX_DOCUMENT_COST / 4,
+        // Whether a write is too costly depends on its precedent, of which partitions tell only from version 9.
+        let max_pricing = match terms.which_try.is_first() {
+            true if is_sure => MAX_GROWN_COST,
+            true => MAX_DOCUMENT_COST,
+            false => MAX_DOCUMENT_COST / 4,
         };
         let mut written = BTreeMap::<Key, Earlier>::new();
         let (mut room, mut stretch) = (catalog.room_for(limits), Stretch::default());
@@ -147,6 +147,8 @@ impl Shared {
             let earlier = key.and_then(|key| written.remove(&key));
             let is_first = earlier.is_none();
             let mut earlier = earlier.unwrap_or_default();
+            // No partition turns down a document of a backup for its cost.
+            let is_restored = write.extras.as_ref().is_some_and(|it| it.provenance.0 == Some(Provenance::Backup));
             let mut turn = Turn {
                 write,
                 position,
@@ -156,8 +158,10 @@ impl Shared {
                 discovery,
                 room: &mut room,
                 purse: purse.as_mut(),
+                grant: terms.which_try.grant(self.host.memory()).filter(|_| is_sure && !is_restored),
                 max_pricing,
                 reads_source,
+                was_unforeseen: terms.which_try == Try::FirstAgain,
                 tab: &mut earlier.tab,
                 cost: 0,
                 is_open: false,

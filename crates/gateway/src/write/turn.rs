@@ -6,7 +6,7 @@ use crate::write::targets::{Targets, blocked, is_for_a_limit, work_to_read};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Impact, MappingRoom};
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, is_too_costly};
+use epochal_model::cost::{CostMeter, Grant, MAX_DOCUMENT_COST, MAX_GROWN_COST, is_too_costly, is_too_far_outgrown};
 use epochal_model::{Account, Action, Document, Epoch, Error, ErrorKind, Index, Schema, Unmappable, Update, Write};
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_replica::{Forecast, forecast, foresee};
@@ -39,10 +39,15 @@ pub(super) struct Turn<'a, 'b> {
     pub room: &'b mut MappingRoom<'a>,
     /// There is none before cluster version 9, nor for a try whose grant does for any write.
     pub purse: Option<&'b mut Purse<'a>>,
-    /// What it may spend on pricing a source.
+    /// That of such a try, from cluster version 9. Its write is rehearsed in full, whatever memory its request may have. A gateway
+    /// has [two of those](super::line::Line) in hand at most, and grants only what a node of its size can bear.
+    pub grant: Option<Grant>,
+    /// What it may spend on pricing a source without that.
     pub max_pricing: u64,
     /// See [`depends_on_source`](super::rehearsal::depends_on_source).
     pub reads_source: bool,
+    /// Whether its partition has failed it for a field that an earlier rehearsal missed.
+    pub was_unforeseen: bool,
     /// That of its document.
     pub tab: &'b mut Tab,
     /// What it is known to cost so far.
@@ -77,6 +82,11 @@ impl<'a, 'b> Turn<'a, 'b> {
         let is_script = matches!(self.write.action, Action::Script(_));
         let foreseen = self.foresee(earlier.or(found))?;
         self.is_open = matches!(foreseen, Foreseen::TooCostly);
+        // A script that its request lacks the memory to run would fail alike for ever. Its second try is run in any case.
+        if let Some(purse) = self.purse.as_mut().filter(|_| self.is_open && self.was_unforeseen) {
+            targets.refusals.insert(self.position, purse.refuse());
+            return Ok(None);
+        }
         let may_guard = self.version >= ClusterVersion::V9 && (is_script || !self.is_open);
         let mut new = if let Foreseen::Changed(new) = foreseen { Some(new) } else { None };
         let mut refusal = None;
@@ -86,6 +96,9 @@ impl<'a, 'b> Turn<'a, 'b> {
             // Its partition could only fail it for its unmapped fields, which would hide the reason.
             if error.kind == ErrorKind::NoRoom || is_script && is_too_costly(&error) {
                 return self.refuse(error, &source, targets).map(|()| None);
+            } else if is_too_far_outgrown(&error) {
+                targets.refusals.insert(self.position, error);
+                return Ok(None);
             }
             (new, refusal) = (None, Some((error, source)));
         }
@@ -195,17 +208,22 @@ impl<'a, 'b> Turn<'a, 'b> {
         outcome
     }
 
-    /// Prices the write under a mapping, given the version that it meets and the source that it comes to. That gives `None`
-    /// for an outgrown document, or if the request lacks the memory.
+    /// Prices the write under a mapping, given the version that it meets and the source that it comes to. In a first try, that
+    /// gives `None` for an outgrown document, or if the request lacks the memory.
     fn pricer(&self) -> impl Fn(&Schema, Option<&Document>, Option<&[u8]>) -> Option<Forecast> + use<'a, 'b> {
-        let Turn { write, index, version, scratch, deadline, max_pricing, .. } = *self;
+        let Turn { write, index, version, scratch, deadline, grant, max_pricing, .. } = *self;
         move |schema, old, source| {
+            let price = |grant: Grant| {
+                let work = work_to_run(grant.allowance);
+                in_proportion_to(work, || forecast(write, (old, source), (index, schema), version, grant))
+            };
+            if let Some(grant) = grant {
+                return price(grant);
+            }
             let mut limits = PRICING_COSTS
                 .into_iter()
                 .take_while(|&it| it <= max_pricing && leave(scratch, deadline, it as usize / 2).is_ok());
-            limits.find_map(|limit| {
-                in_proportion_to(work_to_run(limit), || forecast(write, (old, source), (index, schema), version, limit))
-            })
+            limits.find_map(|allowance| price(Grant { allowance, ..Grant::default() }))
         }
     }
 
@@ -278,7 +296,9 @@ impl<'a, 'b> Turn<'a, 'b> {
             // One that the request has no memory for is not tried.
             Action::Script(_) => SCRIPT_COSTS
                 .into_iter()
-                .take_while(|&limit| leave(self.scratch, self.deadline, limit.min(MAX_RUN_COST) as usize).is_ok())
+                .take_while(|&limit| {
+                    self.grant.is_some() || leave(self.scratch, self.deadline, limit.min(MAX_RUN_COST) as usize).is_ok()
+                })
                 .find_map(|limit| attempt(limit, work_to_run(limit))),
             _ => attempt(MAX_DOCUMENT_COST, bytes),
         };

@@ -75,6 +75,12 @@ pub(super) struct ForOutgrown {
     pub is_beside_writes: bool,
 }
 
+impl ForOutgrown {
+    pub fn of(Grant { outgrown, is_beside_writes, .. }: Grant) -> Option<ForOutgrown> {
+        outgrown.0.map(|granted| ForOutgrown { granted, is_beside_writes: is_beside_writes.0 })
+    }
+}
+
 /// Names a request to its epoch's [`Budget`].
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Payer(usize);
@@ -154,8 +160,7 @@ impl Budget {
 
     /// See [`Grant::outgrown`].
     pub(super) fn for_outgrown(&self, payer: Payer) -> Option<ForOutgrown> {
-        let Grant { outgrown, is_beside_writes, .. } = self.requests[payer.0].grant;
-        outgrown.0.map(|granted| ForOutgrown { granted, is_beside_writes: is_beside_writes.0 })
+        ForOutgrown::of(self.requests[payer.0].grant)
     }
 
     fn affordable(&self, payer: Payer, prepaid: u64) -> u64 {

@@ -1,5 +1,6 @@
 //! Lets a gateway learn what a partition would make of a write, and fails the write if it comes to more than that.
 
+use super::budget::ForOutgrown;
 use super::decision::{Effect, Rules, check_size, decide, next_number};
 use super::documents::{Stamp, Version};
 use super::panics::guarded;
@@ -7,7 +8,7 @@ use super::prices::{GroupRows, KEYS_AT_A_GLANCE, of_showing};
 use super::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use crate::messages::ItemRef;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::cost::{CostMeter, MAX_GROWN_COST, is_too_costly};
+use epochal_model::cost::{CostMeter, Grant, MAX_GROWN_COST, is_too_costly};
 use epochal_model::{ColumnId, Document, Epoch, EpochHead, Error, ErrorKind, Index, Prepaid, Schema, Seq, Write};
 use epochal_script::{Context, run_update};
 use epochal_source::{Analysis, Discovery, Leave};
@@ -86,20 +87,22 @@ pub struct Forecast {
 }
 
 /// Prices a write that meets an old version, and may come to a source, under a mapping that may have grown. `None` if that
-/// cannot be told for a cost of `limit`. With [`MAX_GROWN_COST`] it can, unless the document is outgrown.
+/// cannot be told within the grant's allowance. With [`MAX_GROWN_COST`] it can, unless the document is outgrown and the grant
+/// is not for such a one.
 pub fn forecast(
     write: &Write,
     (old, source): (Option<&Document>, Option<&[u8]>),
     (index, schema): (&Index, &Schema),
     version: ClusterVersion,
-    limit: u64,
+    grant: Grant,
 ) -> Option<Forecast> {
+    let (limit, for_outgrown) = (grant.allowance, ForOutgrown::of(grant));
     let (old, extras) = (old.map(version_of), write.extras.as_deref());
     let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
     let old_cost = old.as_ref().map_or(0, |old| old.cost);
     let shown = source.or(live.map(|(_, source)| source)).filter(|_| extras.is_some_and(|extras| extras.show));
     let cost = cost_of_replacing(old_cost) + shown.map_or(0, |shown| of_showing(shown, schema, version)) as u64;
-    if size_if_outgrown(old_cost).is_some() {
+    if size_if_outgrown(old_cost).is_some() && for_outgrown.is_none() {
         return None;
     }
     let Some(source) = source else { return Some(Forecast { cost, columns: BTreeSet::new(), outcome: Ok(0) }) };
@@ -111,8 +114,7 @@ pub fn forecast(
     let (mut analysis, meter) = (Analysis::default(), CostMeter::new(limit));
     let (group_rows, surcharge) = (&mut GroupRows::new(index), &mut 0);
     // What only version 7 refuses is left for a partition to say.
-    let mut pricing =
-        Pricing { rules: version.max(ClusterVersion::V8), schema, group_rows, surcharge, for_outgrown: None };
+    let mut pricing = Pricing { rules: version.max(ClusterVersion::V8), schema, group_rows, surcharge, for_outgrown };
     let outcome = pricing.analyse(source, usable, &mut analysis, &meter).map(|(kept, _)| kept);
     let is_open = |error: &Error| {
         let may_be_excused = precedent.is_some() && usable.is_none();
