@@ -838,6 +838,47 @@ fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
 }
 
 #[test]
+fn a_limited_keys_update_neither_confirms_nor_quotes_a_hidden_value() {
+    let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["shop*"]}));
+    let source = json!({"stock": 2, "cost": "secret", "maker": {"name": "ann", "cost": 7}, "maker.cost": 7, "parts": [{"name": "leg"}]});
+    for (index, filter, of_shown) in [
+        ("shop1", json!({"excludes": ["*cost"]}), "noop"),
+        ("shop2", json!({"includes": ["stock", "*.name"]}), "noop"),
+        ("shop3", json!({"enabled": false}), "updated"),
+    ] {
+        admin.put(&format!("/{index}?timeout=25s"), json!({"mappings": {"_source": filter, "dynamic": false}})).ok();
+        admin.put(&format!("/{index}/_doc/1"), source.clone()).ok();
+        let update = format!("/{index}/_update/1");
+        let results = |client: &Client, doc: &serde_json::Value| {
+            let mut bulk = client
+                .post_lines(&format!("/{index}/_bulk"), [json!({"update": {"_id": 1}}), json!({"doc": doc})])
+                .ok();
+            [
+                client.post(&update, json!({"doc": doc})).ok()["result"].take(),
+                bulk["items"][0]["update"]["result"].take(),
+            ]
+        };
+        for key in ["cost", "maker", "maker.cost", "parts"] {
+            let guess = json!({key: source[key]});
+            assert_eq!(
+                [results(&admin, &guess), results(&partner, &guess)],
+                [["noop"; 2], ["updated"; 2]],
+                "{filter} {guess}"
+            );
+        }
+        assert_eq!(results(&partner, &json!({"stock": 2, "maker": {"name": "ann"}})), [of_shown; 2], "{filter}");
+        for mapping in [json!({"properties": {"cost": {"type": "long"}}}), json!({"dynamic": "strict"})] {
+            admin.put(&format!("/{index}/_mapping"), mapping).ok();
+            let quotes = |client: &Client| {
+                let answer = client.post(&update, json!({"doc": {}, "detect_noop": false})).expect(400).to_string();
+                answer.contains("secret") || answer.contains("stock")
+            };
+            assert_eq!([quotes(&admin), quotes(&partner)], [true, false], "{filter}");
+        }
+    }
+}
+
+#[test]
 fn a_key_with_a_filter_is_not_scored_by_the_mean_of_hidden_features() {
     let (_cluster, admin, seller) = with_added_key(json!({"filter": {"term": {"seller": "ann"}}}));
     admin.put("/shop?timeout=25s", json!({"mappings": {"properties": {"sold": {"type": "rank_features"}}}})).ok();

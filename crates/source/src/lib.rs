@@ -63,7 +63,9 @@ pub use analyzer::{
 pub use copies::check_copies;
 pub use date::{Date, Round};
 pub use doc_count::check_doc_count;
-pub use document::{field_values, flat_objects, flat_term, flat_values, lies_within, stored_values, texts};
+pub use document::{
+    field_values, flat_objects, flat_term, flat_values, lies_within, stored_values, texts, without_contents,
+};
 pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use json::without_lone_surrogates;

@@ -600,11 +600,14 @@ impl Request {
             Some(error) => (RESULTS, Action::Refuse(error.clone().at(version))),
             None => (self.targets.by_name[&write.index].0.index, write.action.clone()),
         };
-        let action = match action {
+        let mut action = match action {
             // However its id should come to be taken, a write that named none replaces nothing.
             Action::Index(source) if write.id.is_none() => Action::Create(source),
             action => action,
         };
+        if self.targets.never_noop.contains(&position) {
+            super::sight::forbid_noop(&mut action);
+        }
         let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));
         let mut extras = write.extras.clone();
         if let Some(routing) = found.and_then(|(target, _)| target.routing.0.as_deref()) {

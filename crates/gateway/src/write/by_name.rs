@@ -1,14 +1,15 @@
 //! What becomes of writes because of the names that they are sent to: an alias gives them its routing, and an index
 //! refuses them if it is closed or misses a routing. The coordinator's check of their targets covers all of that.
 
+use super::sight;
 use super::targets::{MAX_INDEXES, Targets};
 use epochal_coordinator::{Catalog, Target};
 use epochal_model::{Action, Error, Expect, FillToken, Index, Write};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// The writes as a catalog has them applied. They are copied only if one changes.
-pub(super) fn as_applied<'a>(writes: &'a [Write], catalog: &Catalog) -> Cow<'a, [Write]> {
+/// The writes as a catalog has them applied, for an API key that may be limited. They are copied only if one changes.
+pub(super) fn as_applied<'a>(writes: &'a [Write], catalog: &Catalog, is_limited: bool) -> Cow<'a, [Write]> {
     let mut applied = Cow::Borrowed(writes);
     let mut found = BTreeMap::new();
     for (position, write) in writes.iter().enumerate() {
@@ -21,6 +22,9 @@ pub(super) fn as_applied<'a>(writes: &'a [Write], catalog: &Catalog) -> Cow<'a, 
             applied.to_mut()[position].action = Action::Refuse(refusal);
         } else if let Some(routing) = target.routing.0.as_deref() {
             applied.to_mut()[position].extras.get_or_insert_default().routing = Some(routing.into());
+        }
+        if is_limited && sight::may_be_a_guess(write, index) {
+            sight::forbid_noop(&mut applied.to_mut()[position].action);
         }
     }
     applied

@@ -16,6 +16,7 @@ pub mod patience;
 mod present;
 mod rehearsal;
 mod retries;
+mod sight;
 mod space;
 pub mod staging;
 mod targets;
@@ -170,6 +171,7 @@ impl Gateway {
         let began = Instant::now();
         let first = writes.first().cloned();
         let names = no_room::Names::of(&writes);
+        let updates = self.limits().map(|_| sight::Updates::among(&writes));
         let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let mut outcomes = self.attempt(account, writes, keyed.clone(), Try::First, timeout).await?;
         *was_decided = true;
@@ -204,6 +206,9 @@ impl Gateway {
             let mut later = self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed())).await?;
             later.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
             (outcomes, had_to_fit) = (later, true);
+        }
+        if let Some(updates) = updates {
+            updates.censor(&mut outcomes, self.0.watermarks.last_view().map(|view| view.catalog).as_deref());
         }
         Ok(no_room::classify(outcomes, had_to_fit))
     }

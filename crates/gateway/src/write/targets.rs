@@ -9,16 +9,17 @@ use crate::write::dry_run::{estimate, may_amplify};
 use crate::write::patience::Keyed;
 use crate::write::rehearsal::{self, Terms};
 use crate::write::retries::Stop;
+use crate::write::sight;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
     Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Prepaid, Schema, Seq,
-    Sharding, SourceFilter, Unmappable, Write, check_index_name,
+    Sharding, Unmappable, Update, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
-use epochal_source::{Discovery, Leave, Projection};
+use epochal_source::{Discovery, Leave};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -70,6 +71,8 @@ pub(crate) struct Targets {
     pub(super) prepaid: BTreeMap<u32, Prepaid>,
     /// The positions of the writes that are [guarded](rehearsal).
     pub guarded: BTreeSet<u32>,
+    /// Those of the patches that must not tell whether they have [changed anything](sight::may_be_a_guess).
+    pub(super) never_noop: BTreeSet<u32>,
 }
 
 impl Targets {
@@ -146,7 +149,8 @@ impl Shared {
                     continue;
                 }
             }
-            let writes = &*in_proportion_to(size_of_val(writes), || super::by_name::as_applied(writes, &view.catalog));
+            let as_applied = || super::by_name::as_applied(writes, &view.catalog, limits.is_some());
+            let writes = &*in_proportion_to(size_of_val(writes), as_applied);
             let version = self.coordinator.roster().cluster_version;
             let by = Deadline::at(deadline);
             let (mut targets, mut needs) =
@@ -219,23 +223,6 @@ fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(),
     Ok(())
 }
 
-/// Refuses a limited key's script if it could read what the mapping leaves out of `_source`, and so throw it or copy it.
-fn check_sight(write: &Write, index: &Index) -> Result<(), Error> {
-    let filter = &index.schema.options.0.source;
-    if let Action::Script(update) = &write.action
-        && *filter != SourceFilter::All
-        && let shown = Projection::new(filter)
-        && !epochal_script::reaches_only(&update.script, |name| shown.keeps_whole(name))
-    {
-        return Err(ErrorKind::Forbidden.because(format!(
-            "[{}] leaves fields out of [_source], so this API key's script must name each field that it uses, as in \
-             [ctx._source.stock], and may use none of which anything is left out",
-            index.name
-        )));
-    }
-    Ok(())
-}
-
 /// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes that are missing.
 /// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
@@ -250,6 +237,7 @@ async fn survey(
     let mut missing = BTreeSet::new();
     let mut refusals = BTreeMap::new();
     let mut may_grow = BTreeSet::new();
+    let mut never_noop = BTreeSet::new();
     let mut blocks = BTreeMap::new();
     let mirrors = BTreeSet::from_iter(catalog.mirrors().map(|(_, destination)| destination));
     let mut stretch = Stretch::default();
@@ -291,7 +279,9 @@ async fn survey(
                 let is_rehearsed = may_grow.contains(&index.id);
                 let admit = || {
                     if is_limited {
-                        check_sight(write, index)?;
+                        sight::check_script(write, index)?;
+                        let is_never_noop = matches!(write.action, Action::Update(Update { detect_noop: false, .. }));
+                        never_noop.extend(is_never_noop.then_some(position));
                     }
                     admit(write, index, discovery, is_rehearsed, &leave)
                 };
@@ -346,7 +336,7 @@ async fn survey(
         by_name.insert(target.name.clone(), (target, aliased));
     }
     let estimate = if needs.is_empty() { estimate(writes, &amplifying, scratch) } else { Estimate::Usual };
-    Ok((Targets { by_name, reserved, refusals, estimate, may_grow, ..Targets::default() }, needs))
+    Ok((Targets { by_name, reserved, refusals, estimate, may_grow, never_noop, ..Targets::default() }, needs))
 }
 
 /// Whether it is one of a live reindex, or changes nothing that a client can see.

@@ -52,6 +52,15 @@ impl<'a> Projection<'a> {
         }
     }
 
+    /// Whether it lets through all that a patch is compared with. Nobody need have checked the patch.
+    pub fn shows_all_patched_by(&self, patch: &[u8]) -> bool {
+        let Plan::Paths { includes, excludes } = &self.0 else { return matches!(self.0, Plan::All) };
+        let paths = Paths { includes: includes.root(), excludes: excludes.root() };
+        let shows_all =
+            |mut cursor: Cursor| cursor.clone().check().and_then(|()| paths.show_all_patched_by(&mut cursor));
+        Cursor::at_object(patch).and_then(shows_all).unwrap_or(false)
+    }
+
     /// Appends what the filter lets through of a valid source. Values that it keeps whole keep their exact text.
     pub fn apply(&self, source: &[u8], out: &mut Vec<u8>) {
         match &self.0 {
@@ -96,6 +105,26 @@ impl<'a> Paths<'a> {
         })?;
         out.push(b'}');
         Ok(out.len() > empty + 1)
+    }
+
+    fn show_all_patched_by(&self, patch: &mut Cursor) -> Result<bool, Error> {
+        match patch.shape() {
+            _ if self.includes.is_none() && self.excludes.is_none() => patch.skip().map(|_| true),
+            Shape::Scalar => patch.skip().map(|_| self.includes.is_none()),
+            // It is compared whole, with whatever is left out of its elements.
+            Shape::Array => patch.skip().map(|_| false),
+            Shape::Object => {
+                let mut shows_all = true;
+                patch.object(|patch, key| {
+                    shows_all &= match self.inside(&key.decode()) {
+                        Some(inside) => inside.show_all_patched_by(patch)?,
+                        None => patch.skip().map(|_| false)?,
+                    };
+                    Ok(())
+                })?;
+                Ok(shows_all)
+            }
+        }
     }
 
     /// `None` if nothing of the member with this key is wanted.
