@@ -9,5 +9,5 @@ An independent test of [that fix](v8-m10-a-rehearsal-was-trusted.md) found three
 | A `_reindex` to an invalid name got a 200 if it wrote nothing | The name was checked only as [the index was made](v8-a-reindex-made-a-destination-for-nothing.md) | It is checked at the start | `a_reindex_makes_its_destination_only_if_its_script_writes_there` |
 | With 100 clients whose scripts each add a field to one document, 190 of 300 updates had an unknown outcome | They take turns, and waited for those until their time ran out | One that is defeated late gets a 429 | `scripts_with_new_fields_time_out.py` |
 
-The last is still open. Such scripts get through at only some 30 a second, so most of those 300 are now refused. Before the rule 101 of them failed, and 5 on `bb576157`, which mapped every field unchecked.
+The last had [a later fix](v9-scripts-with-new-fields-took-turns.md). Such scripts got through at only some 30 a second, so most of those 300 were refused. Before the rule 101 of them failed, and 5 on `bb576157`, which mapped every field unchecked.
 To trust a script that has brought the same fields twice would be quick, but would let a write that is not stored choose a type again.

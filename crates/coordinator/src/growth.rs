@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A batch that has more writes with ids does not tell which documents they are of.
 pub const MAX_LISTED_DOCUMENTS: usize = 2048;
 
-/// What a batch of one request adds to its mappings.
+/// What a batch adds to its mappings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Growth {
     /// One for each index.
@@ -63,6 +63,11 @@ impl Premise {
         let lower = |least: &mut Impact| *least = impact.min(*least);
         lower(self.documents.entry(DocumentHash::of(index, id)).or_insert(impact));
         lower(self.indexes.entry(index).or_insert(impact));
+    }
+
+    /// A document that may not change at all.
+    pub fn first_upset_by_any_write(&self) -> Option<DocumentHash> {
+        self.documents.iter().find(|(_, least)| **least == Impact::Edit).map(|(document, _)| *document)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

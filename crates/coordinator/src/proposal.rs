@@ -254,9 +254,9 @@ pub struct Batch {
     pub grounds: Since<7, Option<Grounds>>,
     /// What their writes may change.
     pub footprint: Since<9, Option<Footprint>>,
-    /// Set if it is one request, which brings new fields.
+    /// Set if it brings new fields. It is then one request, or several that were rehearsed together.
     pub growth: Since<9, Option<Box<Growth>>>,
-    /// Stands for that request in this and all of its later batches, even if those bring no field.
+    /// Stands for them in this and all of their later batches, even if those bring no field.
     pub contestant: Since<9, Option<u128>>,
 }
 

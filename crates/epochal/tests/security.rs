@@ -849,7 +849,7 @@ fn a_limited_keys_update_neither_confirms_nor_quotes_a_hidden_value() {
         admin.put(&format!("/{index}?timeout=25s"), json!({"mappings": {"_source": filter, "dynamic": false}})).ok();
         admin.put(&format!("/{index}/_doc/1"), source.clone()).ok();
         let update = format!("/{index}/_update/1");
-        let results = |client: &Client, doc: &serde_json::Value| {
+        let results = |client: &Client, doc: &Value| {
             let mut bulk = client
                 .post_lines(&format!("/{index}/_bulk"), [json!({"update": {"_id": 1}}), json!({"doc": doc})])
                 .ok();

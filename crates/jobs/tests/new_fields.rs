@@ -5,6 +5,7 @@ use crate::rig::{Rig, SECOND, for_seeds};
 use epochal_sim::{Condition, Shape};
 use futures::future::{join, join_all};
 use serde_json::{Value as Json, json};
+use std::collections::BTreeSet;
 use tokio::time::sleep;
 
 async fn type_of(rig: &Rig<'_>, field: &str) -> Json {
@@ -333,5 +334,54 @@ fn a_bulk_brings_its_field_by_another_document_if_the_first_never_rests() {
             answer = rig.send(0, "POST /shop/_bulk?timeout=1m", None, &bulk) => assert_eq!(answer.unwrap().1["errors"], false),
         }
         rig.cluster.lift(far);
+    });
+}
+
+#[test]
+fn hundreds_of_clients_at_once_each_bring_another_field() {
+    let shape = || Shape::new(["gcdt"; 3]);
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop/_doc/0", json!({"n": 0})).await;
+        let by_script = |field| ("_update/0", json!({"script": format!("ctx._source.{field} = ++ctx._source.n")}));
+        let by_document = |field: String| ("_doc", json!({field: 1}));
+        for (prefix, request) in [("s", &by_script as &dyn Fn(String) -> _), ("d", &by_document)] {
+            let send = async |client: usize| {
+                let field = format!("{prefix}{client}");
+                let ((path, body), key) = (request(field.clone()), client.is_multiple_of(2).then_some(&field[..]));
+                let (status, answer) =
+                    rig.send(client % 3, &format!("POST /shop/{path}"), key, &body.to_string()).await.unwrap();
+                assert!(status < 300, "{field}: {answer}");
+                assert_eq!(rig.get(&format!("/shop/_count?q={field}:*")).await["count"], 1, "{field}");
+            };
+            join_all((0..200).map(send)).await;
+        }
+        assert_eq!(rig.get("/shop/_doc/0").await["_source"]["n"], 200);
+    });
+}
+
+/// Each script's field depends on all that were applied before it.
+#[test]
+fn no_field_comes_from_a_copy_or_a_failure_among_many_writers_of_one_document() {
+    let shape = || Shape::new(["gcdt"; 3]);
+    for_seeds(4, shape, async |rig| {
+        rig.must("PUT /shop/_doc/0", json!({"n": 0, "price": 0})).await;
+        let send = async |client: usize| {
+            let number = if client < 4 { 0 } else { client };
+            let script = format!(
+                "ctx._source.n++; ctx._source['f{number}_' + ctx._source.n] = 1;
+                 if ({number} % 7 == 1 && ctx._source.n > 1) {{ ctx._source.price = 'free' }}"
+            );
+            let millis = if number % 5 == 4 { 1 + rig.below(300) } else { 60_000 };
+            let (line, body) = (format!("POST /shop/_update/0?timeout={millis}ms"), json!({"script": script}));
+            sleep(SECOND * rig.below(60) as u32 / 1000).await;
+            let sent = rig.send(client % 3, &line, Some(&format!("key{number}")), &body.to_string()).await.unwrap();
+            assert!(sent.0 == 200 || number % 5 == 4 || (number % 7, sent.0) == (1, 400), "{number}: {sent:?}");
+        };
+        join_all((0..60).map(send)).await;
+        sleep(5 * SECOND).await;
+        let source = rig.get("/shop/_doc/0").await["_source"].take();
+        let names = |object: &Json| BTreeSet::from_iter(object.as_object().unwrap().keys().cloned());
+        assert_eq!(names(&rig.get("/shop/_mapping").await["shop"]["mappings"]["properties"]), names(&source));
+        assert_eq!(names(&source).iter().filter(|name| name.starts_with("f0_")).count(), 1);
     });
 }

@@ -21,6 +21,10 @@ impl State {
         }
         let footprint = (self.roster.cluster_version >= ClusterVersion::V9).then(|| batch.footprint().into_owned());
         let is_applied = || batch.withdrawn.is_empty() && batch.keys.iter().all(|&(_, key)| self.may_claim_key(key));
+        // Each request was rehearsed on what the earlier ones make, and any of them may be the one that brings a field.
+        if batch.growth.0.is_some() && batch.requests > 1 && !is_applied() {
+            return Ok(Ok(Outcome::Outdated));
+        }
         if let Some(growth) = batch.growth.0.filter(|_| is_applied()) {
             match self.grow(*growth, sender, draft) {
                 Ok(Outcome::Done) => {}

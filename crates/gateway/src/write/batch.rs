@@ -6,9 +6,9 @@ use crate::write::Request;
 use crate::write::grants::{Load, rest_of};
 use crate::write::growth::footprint_of;
 use crate::write::no_room::Try;
-use crate::write::rehearsal::Terms;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
+use crate::write::teams::Shares;
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
@@ -53,6 +53,12 @@ pub(crate) struct BatchTask {
     requests: Vec<Request>,
     /// The latest of the requests' deadlines.
     deadline: Instant,
+    /// Set if they are a [team](super::teams).
+    team: Option<Shares>,
+    /// What stands for a team at the leader. If it breaks up, one member takes its turn.
+    contestant: Option<u128>,
+    /// Set if they have joined or left a team since they were aimed.
+    is_unaimed: bool,
 }
 
 /// The batch cut up by partition, under one view of the indexes.
@@ -90,11 +96,20 @@ impl From<Error> for Unsealed {
 impl BatchTask {
     /// `turn` is given back as soon as the batch is sealed.
     pub async fn run(gateway: Arc<Shared>, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
-        let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
-        BatchTask { gateway, requests, deadline }.see_through(turn).await
+        BatchTask::new(gateway, requests).see_through(turn).await
     }
 
-    async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
+    pub(super) fn new(gateway: Arc<Shared>, requests: Vec<Request>) -> BatchTask {
+        let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
+        BatchTask { gateway, requests, deadline, team: None, contestant: None, is_unaimed: false }
+    }
+
+    pub(super) fn of_team(gateway: Arc<Shared>, members: Vec<Request>, shares: Shares) -> BatchTask {
+        let (team, contestant) = (members.len() > 1).then(|| (shares, ids::seed(gateway.new_id()))).unzip();
+        BatchTask { team, contestant, is_unaimed: true, ..BatchTask::new(gateway, members) }
+    }
+
+    pub(super) async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
         let began = Instant::now();
         let mut sealed = self.seal(turn).await;
         let mut has_waited = false;
@@ -153,10 +168,16 @@ impl BatchTask {
     }
 
     /// Goes on with each request as a batch of its own.
-    fn split(self) {
-        for request in self.requests {
-            let alone =
-                BatchTask { gateway: self.gateway.clone(), deadline: request.deadline, requests: vec![request] };
+    fn split(mut self) {
+        let requests = std::mem::take(&mut self.requests);
+        self.send_alone(requests);
+    }
+
+    /// The same for some that have been taken out.
+    fn send_alone(&mut self, requests: Vec<Request>) {
+        for request in requests {
+            let (contestant, is_unaimed) = (self.contestant.take_if(|_| self.requests.is_empty()), self.team.is_some());
+            let alone = BatchTask { contestant, is_unaimed, ..BatchTask::new(self.gateway.clone(), vec![request]) };
             self.gateway.host.spawn(alone.see_through(None)).detach();
         }
     }
@@ -165,6 +186,9 @@ impl BatchTask {
     /// the partitions have changed, and staged anew if a replica that had a slice has restarted or moved.
     async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Unsealed> {
         let mut departed = turn.is_some().then(Instant::now);
+        if std::mem::take(&mut self.is_unaimed) {
+            Box::pin(self.aim_again()).await;
+        }
         let mut sliced = self.slice().await?;
         loop {
             let staged = timeout_at(self.deadline, self.stage_in_turn(&sliced, &mut turn)).await;
@@ -179,23 +203,21 @@ impl BatchTask {
                 self.gateway.queue.timing.observe(departed.elapsed());
             }
             match self.propose(&sliced, roster, stagers).await {
-                Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Overtaken(_)), .. }))
-                    if self.requests[0].gives_up() =>
-                {
-                    self.unstage(&sliced);
-                    let reason = "not applied: other clients keep changing a document to which it brings a new field";
-                    return Err(ErrorKind::Overloaded.because(reason).into());
-                }
                 Ok(
-                    Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated | Outcome::Overtaken(_)), .. })
-                    | Verdict::Expired,
+                    verdict @ (Verdict::Decided(Decision {
+                        outcome: Ok(Outcome::Outdated | Outcome::Overtaken(_)),
+                        ..
+                    })
+                    | Verdict::Expired),
                 ) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
+                    self.bear(&verdict).inspect_err(|_| self.unstage(&sliced))?;
                     self.aim_again().await;
+                    let is_mixed = self.team.is_none() && self.requests.len() > 1;
                     if self.requests.is_empty() {
                         return Err(not_sealed().into());
-                    } else if self.requests.len() > 1 && self.requests.iter().any(|it| it.targets.growth.is_some()) {
+                    } else if is_mixed && self.requests.iter().any(|it| it.targets.growth.is_some()) {
                         return Err(Unsealed::Mixed);
                     }
                     // A throttle may keep a large slice for the rest of its time without a word, which would pass for an outage.
@@ -234,6 +256,27 @@ impl BatchTask {
         }
     }
 
+    /// For a batch that was turned away. Refuses the requests that give up, and fails unless the rest are to try again together.
+    fn bear(&mut self, verdict: &Verdict) -> Result<(), Unsealed> {
+        let Verdict::Decided(Decision { outcome: Ok(outcome), .. }) = verdict else { return Ok(()) };
+        match (outcome, self.team) {
+            // Alone, they would rely on less.
+            (Outcome::Overtaken(_), Some(Shares::Index(_))) if self.requests.iter().any(Request::is_losing) => {
+                Err(Unsealed::Mixed)
+            }
+            (Outcome::Overtaken(_), _) => {
+                let reason = "not applied: other clients keep changing a document to which it brings a new field";
+                for request in self.requests.extract_if(.., |request| request.gives_up()) {
+                    let _ = request.reply.send(Err(ErrorKind::Overloaded.because(reason)));
+                }
+                if self.requests.is_empty() { Err(not_sealed().into()) } else { Ok(()) }
+            }
+            // None has been withdrawn, so one may be a retry, and only the coordinator knows which.
+            (_, Some(_)) if self.requests.iter().all(|request| request.claim.reopen()) => Err(Unsealed::Mixed),
+            _ => Ok(()),
+        }
+    }
+
     /// One that is overtaken is proposed again for as long as its premise can be renewed.
     async fn propose(
         &mut self,
@@ -248,16 +291,18 @@ impl BatchTask {
                 true => self.gateway.coordinator.propose_reissues(proposal, self.deadline).await?,
                 false => self.gateway.coordinator.propose(proposal, self.deadline).await?,
             };
-            match verdict {
-                Verdict::Decided(Decision { epoch, outcome: Ok(Outcome::Overtaken(_)) })
-                    if Box::pin(self.requests[0].renew_premise(&self.gateway, epoch)).await => {}
-                _ => return Ok(verdict),
+            let Verdict::Decided(Decision { epoch, outcome: Ok(Outcome::Overtaken(_)) }) = verdict else {
+                return Ok(verdict);
+            };
+            self.reopen_claims();
+            if !Box::pin(self.requests[0].renew_premise(&self.gateway, epoch)).await {
+                return Ok(verdict);
             }
         }
     }
 
-    /// Only for a batch that was turned away for its stagers. No copy of that proposal was sealed, or its decision would have
-    /// been the answer. None will be, as incarnations and rosters never go back. So its requests can be refused again.
+    /// Only for a batch that was overtaken, or turned away for its stagers. No copy of that proposal was sealed, or its decision would
+    /// have been the answer. None will be, as decisions, incarnations and rosters never go back. So its requests can be refused again.
     fn reopen_claims(&self) {
         self.requests.iter().for_each(|request| _ = request.claim.reopen());
     }
@@ -310,12 +355,18 @@ impl BatchTask {
 
     /// Only for a batch that was turned away. A request that cannot be aimed fails alone, and leaves it.
     async fn aim_again(&mut self) {
+        while self.team.is_some() {
+            let leavers = Box::pin(self.gateway.aim_team(&mut self.requests)).await;
+            if leavers.is_empty() {
+                return;
+            }
+            self.send_alone(leavers);
+        }
         let awaited = std::mem::take(&mut self.requests).into_iter().filter(|request| request.claim.reopen());
         let gateway = &self.gateway;
         let aims = awaited.map(|request| async move {
             let Request { writes, keyed, limits, account, deadline, .. } = &request;
-            let Request { which_try, id_seed, .. } = request;
-            let terms = Terms { is_fresh: true, which_try, id_seed, conceded: request.conceded() };
+            let terms = request.terms_to_aim_again();
             match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
@@ -332,17 +383,20 @@ impl BatchTask {
     }
 
     /// Only for a batch that is new or was turned away. A request whose key may have expired fails alone, and leaves it.
-    async fn slice(&mut self) -> Result<Sliced, Error> {
+    async fn slice(&mut self) -> Result<Sliced, Unsealed> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
         let is_late = |request: &mut Request| {
             request.keyed.as_ref().is_some_and(|it| !it.patience.lasts(&self.gateway, view.time))
         };
+        if self.team.is_some() && self.requests.iter_mut().any(is_late) {
+            return Err(Unsealed::Mixed);
+        }
         for late in self.requests.extract_if(.., is_late) {
             let _ = late.reply.send(Err(super::patience::too_late()));
         }
         if self.requests.is_empty() {
-            return Err(not_sealed());
+            return Err(not_sealed().into());
         }
         let partitions = self.gateway.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
         let version = self.gateway.coordinator.roster().cluster_version;
@@ -423,11 +477,13 @@ impl BatchTask {
                 self.requests.iter().for_each(|request| request.claim.note_no_room());
                 continue;
             };
-            let [request] = &self.requests[..] else { return Err(Unsealed::Mixed) };
+            let (([request], _) | ([request, ..], Some(Shares::Document(_)))) = (&self.requests[..], self.team) else {
+                return Err(Unsealed::Mixed);
+            };
             let Some(earliest) = earliest else { continue };
             let is_too_late = earliest.max(Instant::now()) + TIME_TO_APPLY > self.deadline;
             if place.is_none() && !is_too_late {
-                request.claim.note_put_off();
+                self.requests.iter().for_each(|request| request.claim.note_put_off());
                 // Its staging rests meanwhile.
                 let by = self.deadline - TIME_TO_APPLY;
                 place = self.gateway.queue.lines.reach_front(&request.account, partition, by).await;
@@ -496,7 +552,7 @@ impl BatchTask {
             second_try: Since(self.requests[0].second_try()),
             grounds: Since(grounds),
             footprint: Since((sliced.version >= ClusterVersion::V9).then(|| footprint_of(&self.requests))),
-            contestant: Since(self.requests[0].contestant()),
+            contestant: Since(self.contestant.or(self.requests[0].contestant())),
             growth: Since(growth),
         };
         Proposal { needed_by, ..Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch)) }

@@ -1,12 +1,13 @@
 //! Has new fields mapped only together with the writes that store them, from cluster version 9.
 //!
-//! The request goes alone, and its proposal has the fields that its [rehearsal](super::rehearsal) has found. The coordinator
+//! The request goes alone or in a [team](super::teams), and its proposal has the fields that its [rehearsal](super::rehearsal) has found. The coordinator
 //! turns it away unless it is sure that no write has upset a document that brings one, and has such writes wait. If the documents
 //! turn out to be as they were, the same batch is proposed again. Otherwise the request is rehearsed again.
 
 use crate::Shared;
 use crate::write::Request;
 use crate::write::present::Present;
+use crate::write::rehearsal::Terms;
 use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
 use epochal_model::{Action, Epoch, Write};
 use std::collections::BTreeSet;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 /// that comes to no more than `BYTES_TO_RESTAGE` has more than the fewest.
 const FEWEST_DEFEATS: usize = 3;
 const MOST_DEFEATS: usize = 16;
-const BYTES_TO_RESTAGE: usize = 64 << 10;
+pub(super) const BYTES_TO_RESTAGE: usize = 64 << 10;
 /// The leader may have a request wait 2 seconds for earlier ones, and then for the pauses that their fields make.
 pub(super) const TIME_FOR_A_TURN: Duration = Duration::from_secs(3);
 /// A larger write may leave no room in its document for another.
@@ -29,8 +30,14 @@ impl Request {
         (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS)
     }
 
-    pub(super) fn conceded(&self) -> &[DocumentHash] {
-        if self.defeats >= self.bearable_defeats() { &self.contested } else { &[] }
+    pub(super) fn terms_to_aim_again(&self) -> Terms<'_> {
+        let conceded = if self.defeats >= self.bearable_defeats() { &self.contested[..] } else { &[] };
+        Terms { is_fresh: true, which_try: self.which_try, id_seed: self.id_seed, conceded, is_team: false }
+    }
+
+    /// Whether it would now concede a document, or give up.
+    pub(super) fn is_losing(&self) -> bool {
+        self.defeats >= self.bearable_defeats() || self.gives_up()
     }
 
     /// Whether it is to be refused as a whole after its last defeat.

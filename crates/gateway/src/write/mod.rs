@@ -20,6 +20,7 @@ mod sight;
 mod space;
 pub mod staging;
 mod targets;
+mod teams;
 mod timing;
 mod turn;
 
@@ -71,6 +72,7 @@ pub(crate) struct Queue {
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
     max_bytes: usize,
     lines: Lines,
+    lanes: teams::Lanes,
     last_refresh: LastRefresh,
 }
 
@@ -132,7 +134,7 @@ impl Gateway {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, conceded: &[] };
+        let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, conceded: &[], is_team: false };
         let mut targets =
             match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), terms, deadline).await {
                 Ok(targets) => targets,
@@ -279,7 +281,7 @@ impl Gateway {
         account.charge(memory)?;
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let terms = Terms { is_fresh: false, which_try, id_seed, conceded: &[] };
+        let terms = Terms { is_fresh: false, which_try, id_seed, conceded: &[], is_team: false };
         let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, terms, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
@@ -314,7 +316,10 @@ impl Gateway {
             size,
             account,
         };
-        if window.is_some() || turn.is_some() || mirrors || request.targets.growth.is_some() {
+        let goes_alone = window.is_some() || turn.is_some() || mirrors;
+        if let Some(lane) = request.lane().filter(|_| !goes_alone) {
+            teams::join(&self.0, lane, request);
+        } else if goes_alone || request.targets.growth.is_some() {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;
             let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));
@@ -374,6 +379,7 @@ impl Queue {
             unanswered_bytes: Default::default(),
             max_bytes: Quota::Bodies.of(memory),
             lines: Lines::default(),
+            lanes: Default::default(),
             last_refresh: LastRefresh::default(),
         }
     }

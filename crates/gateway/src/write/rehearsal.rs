@@ -37,6 +37,8 @@ pub(crate) struct Terms<'a> {
     pub id_seed: u128,
     /// The documents that others have changed so often that it no longer relies on them.
     pub conceded: &'a [DocumentHash],
+    /// No index is created for a [team](super::teams), since any member may be the retry of a write that has been applied.
+    pub is_team: bool,
 }
 
 /// What a request's earlier writes make of a document that it writes again.

@@ -166,6 +166,8 @@ impl Shared {
                 let mut targets = targets.with_grounds(writes, view.sealed);
                 targets.keep_order(writes);
                 return Ok(targets);
+            } else if terms.is_team {
+                return Err(crate::admin::not_sealed().into());
             }
             while fresh && !needs.is_empty() {
                 let mut has_room = until_full(MAX_BYTES_IN_A_WAVE);

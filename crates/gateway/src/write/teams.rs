@@ -1,0 +1,148 @@
+//! Lets many small requests that each [bring a field](super::growth) share one turn at the coordinator.
+//!
+//! Those that rely on the same document get in only one after another, and each change of a mapping is followed by a pause. So
+//! while some are under way, later ones wait in a *lane*, and then go as a *team*: one batch, which is rehearsed as if it were one
+//! bulk. Each member's targets then rest on the earlier members, so the coordinator takes a team only whole. Whoever leaves one
+//! is aimed again, and so are those who stay.
+
+use crate::Shared;
+use crate::write::Request;
+use crate::write::batch::BatchTask;
+use crate::write::growth::BYTES_TO_RESTAGE;
+use crate::write::no_room::Try;
+use crate::write::rehearsal::Terms;
+use crate::write::targets::Targets;
+use epochal_coordinator::DocumentHash;
+use epochal_model::{IndexId, KeyLife};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+const MAX_BYTES_OF_A_MEMBER: usize = BYTES_TO_RESTAGE / 4;
+/// So many batches may be bringing fields to one index before any request waits, unless they would defeat each other.
+const BATCHES_FOR_AN_INDEX: usize = 4;
+/// A batch that is held up keeps its lane waiting for no longer.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Lanes(Mutex<BTreeMap<LaneId, Lane>>);
+
+/// With the digest of a limited API key, since a proposal names only one.
+type LaneId = (Shares, Option<[u8; 32]>);
+
+/// What the members of a team have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Shares {
+    /// Any other write to it would defeat them.
+    Document(DocumentHash),
+    Index(IndexId),
+}
+
+#[derive(Default)]
+struct Lane {
+    under_way: usize,
+    waiting: Vec<Request>,
+}
+
+impl Request {
+    /// `None` unless it may join a team.
+    pub(super) fn lane(&self) -> Option<LaneId> {
+        let growth = self.targets.growth.as_ref()?;
+        let is_step = self.keyed.as_ref().is_some_and(|it| matches!(it.key.life.0, KeyLife::OfStep { .. }));
+        let ([(target, _)], Try::First, false) = (&growth.changes[..], self.which_try, is_step) else { return None };
+        let shares = growth.premise.first_upset_by_any_write().map_or(Shares::Index(target.index), Shares::Document);
+        (self.size.bytes <= MAX_BYTES_OF_A_MEMBER).then(|| (shares, self.limits.as_ref().map(|key| key.digest)))
+    }
+}
+
+/// Sends a request on its way, or has it wait for the next team of its lane.
+pub(super) fn join(gateway: &Arc<Shared>, id: LaneId, request: Request) {
+    let Some(request) = gateway.queue.lanes.enter(id, request) else { return };
+    let shared = gateway.clone();
+    let drive = async move {
+        let mut next = Some(BatchTask::new(shared.clone(), vec![request]));
+        while let Some(batch) = next {
+            let (end, ended) = oneshot::channel::<()>();
+            let run = async move {
+                batch.see_through(None).await;
+                drop(end);
+            };
+            shared.host.spawn(run).detach();
+            let _ = timeout(LONGEST_WAIT, ended).await;
+            next = shared.queue.lanes.next_team(id).map(|members| BatchTask::of_team(shared.clone(), members, id.0));
+        }
+    };
+    gateway.host.spawn(drive).detach();
+}
+
+impl Lanes {
+    /// Gives the request back if it need not wait.
+    fn enter(&self, id: LaneId, request: Request) -> Option<Request> {
+        let mut lanes = self.0.lock();
+        let lane = lanes.entry(id).or_default();
+        if lane.under_way < if let Shares::Index(_) = id.0 { BATCHES_FOR_AN_INDEX } else { 1 } {
+            lane.under_way += 1;
+            return Some(request);
+        }
+        lane.waiting.push(request);
+        None
+    }
+
+    /// Those who take the place of a batch that has ended. Of two with one idempotency key only the first would be applied, so
+    /// the second waits on.
+    fn next_team(&self, id: LaneId) -> Option<Vec<Request>> {
+        let mut lanes = self.0.lock();
+        let lane = lanes.get_mut(&id)?;
+        let (mut bytes, mut keys) = (0, BTreeSet::new());
+        let members = Vec::from_iter(lane.waiting.extract_if(.., |request| {
+            bytes += request.size.bytes;
+            bytes <= BYTES_TO_RESTAGE && request.keyed.as_ref().is_none_or(|keyed| keys.insert(keyed.key.key))
+        }));
+        lane.under_way -= usize::from(members.is_empty());
+        if lane.under_way == 0 {
+            lanes.remove(&id);
+        }
+        (!members.is_empty()).then_some(members)
+    }
+}
+
+impl Shared {
+    /// Aims a team of which no proposal can be sealed. Takes out and gives those who are to go alone, since nobody is to be
+    /// refused for what the others need. If there are any, the rest are not aimed yet.
+    pub(super) async fn aim_team(&self, members: &mut Vec<Request>) -> Vec<Request> {
+        members.retain(|member| member.claim.reopen());
+        let Some(deadline) = members.iter().map(|member| member.deadline).max() else { return Vec::new() };
+        let writes = Vec::from_iter(members.iter().flat_map(|member| &member.writes).cloned());
+        let first = &members[0];
+        let terms = Terms { is_team: true, ..first.terms_to_aim_again() };
+        let Ok(mut all) = self.aim(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await else {
+            return std::mem::take(members);
+        };
+        let mut end = 0;
+        let is_refused = |member: &mut Request| {
+            let positions = end..end + member.writes.len() as u32;
+            end = positions.end;
+            member.targets = all.take_part(member, positions.clone());
+            positions.into_iter().any(|it| all.refusals.contains_key(&it) || all.unmappable.contains_key(&it))
+        };
+        members.extract_if(.., is_refused).collect()
+    }
+}
+
+impl Targets {
+    /// The part of a member whose writes have these positions, unless any is refused. The first to ask carries the new fields.
+    fn take_part(&mut self, member: &Request, positions: Range<u32>) -> Targets {
+        let own = |all: &BTreeSet<u32>| all.range(positions.clone()).map(|it| it - positions.start).collect();
+        let by_name = member.writes.iter().filter_map(|write| self.by_name.get_key_value(&write.index));
+        let prepaid = self.prepaid.range(positions.clone());
+        let mut part = Targets::default();
+        part.by_name = by_name.map(|(name, target)| (name.clone(), target.clone())).collect();
+        part.prepaid = prepaid.map(|(position, paid)| (position - positions.start, paid.clone())).collect();
+        (part.guarded, part.never_noop) = (own(&self.guarded), own(&self.never_noop));
+        (part.growth, part.met) = (self.growth.take(), std::mem::take(&mut self.met));
+        part.estimate = member.targets.estimate;
+        part
+    }
+}

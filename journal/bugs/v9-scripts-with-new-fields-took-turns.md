@@ -1,0 +1,26 @@
+# Scripts that each added a field to one document took turns, and most were refused
+
+An independent test of [the rule that a write must be sure](v9-sure-writes-refused-too-much.md) found this, as `scripts_with_new_fields_time_out.py`. With 100 clients, 238 of 300 updates got a 429, where 5 had failed on `bb576157`.
+Some 200 clients that added fields to one index in any way fared likewise.
+
+## The cause
+
+Any write to its document defeats a script that brings a field. So such scripts got in one at a time, each with a defeat and a second try, and the leader paused after both for the change of the mapping. That made some 30 a second.
+
+## The fix
+
+A gateway has one such request under way for each document, and four that bring fields in other ways for each index. Those that come meanwhile are rehearsed together, in their order, and go as one batch (`gateway/write/teams.rs`).
+The coordinator turns that away if any member is withdrawn or is a retry, since the others were rehearsed on what it would make. A member that would be refused goes alone, as all did before.
+
+| Other option | Why not |
+| --- | --- |
+| Shorter pauses, or a fair queue | A turn still takes two epochs, so on real disks a hundred would outlast the default `timeout`. |
+| Trust a script that only assigns | It fails if a rival takes its parent object away, and would then have chosen a type. |
+
+## The tests
+
+`jobs/tests/new_fields.rs` has `hundreds_of_clients_at_once_each_bring_another_field`. `no_field_comes_from_a_copy_or_a_failure_among_many_writers_of_one_document` guards the other side.
+
+## What it cost
+
+Such a request may wait at its gateway for the batch before it, for half a second at most. The coordinator has one more rule from version 9, and no new message. Requests under different limited keys still take turns.
