@@ -338,6 +338,36 @@ fn a_bulk_brings_its_field_by_another_document_if_the_first_never_rests() {
 }
 
 #[test]
+fn a_later_item_does_not_choose_another_type_because_the_first_document_never_rests() {
+    let shape = || Shape::new(["g gcdt", "gcdt", "gcdt"]);
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        let far = rig.cluster.impose(&[0], &[Condition::SlowNetwork(SECOND / 8)]);
+        let edit = async {
+            loop {
+                rig.send(1, "PUT /shop/_doc/0", None, "{}").await.unwrap();
+            }
+        };
+        let send = async {
+            for first in ["size = 2.5", "size = 'XL'", "size = ['cm': 2]"] {
+                let update = |(id, change)| item("update", id, json!({"script": format!("ctx._source.{change}")}));
+                let bulk = [(0, first), (1, "size = 2"), (2, "n++")].map(update).concat();
+                let answer = rig.send(0, "POST /shop/_bulk?timeout=1m", None, &bulk).await.unwrap().1;
+                let statuses = [0, 1, 2].map(|item| answer["items"][item]["update"]["status"].clone());
+                assert_eq!(statuses, [429, 429, 200], "{answer}");
+                assert!(type_of(rig, "size").await.is_null());
+            }
+        };
+        tokio::select! {
+            biased;
+            () = edit => {}
+            () = send => {}
+        }
+        rig.cluster.lift(far);
+    });
+}
+
+#[test]
 fn hundreds_of_clients_at_once_each_bring_another_field() {
     let shape = || Shape::new(["gcdt"; 3]);
     for_seeds(1, shape, async |rig| {

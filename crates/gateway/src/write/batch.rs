@@ -4,7 +4,7 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::grants::{Load, rest_of};
-use crate::write::growth::footprint_of;
+use crate::write::growth::{defeated, footprint_of};
 use crate::write::no_room::Try;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
@@ -265,9 +265,8 @@ impl BatchTask {
                 Err(Unsealed::Mixed)
             }
             (Outcome::Overtaken(_), _) => {
-                let reason = "not applied: other clients keep changing a document to which it brings a new field";
                 for request in self.requests.extract_if(.., |request| request.gives_up()) {
-                    let _ = request.reply.send(Err(ErrorKind::Overloaded.because(reason)));
+                    let _ = request.reply.send(Err(defeated()));
                 }
                 if self.requests.is_empty() { Err(not_sealed().into()) } else { Ok(()) }
             }
@@ -367,7 +366,7 @@ impl BatchTask {
         let aims = awaited.map(|request| async move {
             let Request { writes, keyed, limits, account, deadline, .. } = &request;
             let terms = request.terms_to_aim_again();
-            match gateway.aim(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
+            match gateway.aim_conceding(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
                     let shared = gateway.clone();

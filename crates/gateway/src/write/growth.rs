@@ -6,12 +6,15 @@
 
 use crate::Shared;
 use crate::write::Request;
+use crate::write::patience::Keyed;
 use crate::write::present::Present;
 use crate::write::rehearsal::Terms;
+use crate::write::retries::Stop;
+use crate::write::targets::Targets;
 use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
-use epochal_model::{Action, Epoch, Write};
-use std::collections::BTreeSet;
-use std::time::Duration;
+use epochal_model::{Account, Action, ApiKey, Epoch, Error, ErrorKind, Field, IndexId, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// After so many defeats a request brings no field by the documents that others have changed. Its writes to them fail for now,
@@ -73,6 +76,51 @@ impl Request {
         self.defeats += usize::from(unchanged_at.is_none());
         unchanged_at.zip(self.targets.growth.as_mut()).map(|(epoch, growth)| growth.premise.epoch = epoch).is_some()
     }
+}
+
+impl Shared {
+    /// Like [`Shared::aim`], but no write gives a field another type than an earlier one to a conceded document would have.
+    /// Rather than that, all documents are conceded.
+    pub(super) async fn aim_conceding(
+        &self,
+        writes: &[Write],
+        keyed: Option<&Keyed>,
+        limits: Option<&Arc<ApiKey>>,
+        account: &Account,
+        terms: Terms<'_>,
+        deadline: Instant,
+    ) -> Result<Targets, Stop> {
+        let aim = |conceded| Box::pin(self.aim(writes, keyed, limits, account, Terms { conceded, ..terms }, deadline));
+        let in_order = aim(&[]).await?;
+        if terms.conceded.is_empty() || in_order.growth.is_none() {
+            return Ok(in_order);
+        }
+        let hash =
+            |write: &Write| Some(DocumentHash::of(in_order.by_name.get(&write.index)?.0.index, write.id.as_ref()?));
+        let all = Vec::from_iter(BTreeSet::from_iter(writes.iter().filter_map(hash)));
+        let wanted = new_paths(&in_order);
+        for conceded in [terms.conceded, &all] {
+            let targets = aim(conceded).await?;
+            if new_paths(&targets).iter().all(|(path, field)| wanted.get(path).is_none_or(|it| it == field)) {
+                return Ok(targets);
+            }
+        }
+        Err(defeated().into())
+    }
+}
+
+/// Each with its field, unless it is an object.
+fn new_paths(targets: &Targets) -> BTreeMap<(IndexId, &str), Option<&Field>> {
+    let mut paths = BTreeMap::new();
+    for (target, change) in targets.growth.iter().flat_map(|growth| &growth.changes) {
+        paths.extend(change.objects.iter().map(|name| ((target.index, name.as_str()), None)));
+        paths.extend(change.fields.iter().map(|field| ((target.index, field.name.as_str()), Some(field))));
+    }
+    paths
+}
+
+pub(super) fn defeated() -> Error {
+    ErrorKind::Overloaded.because("not applied: other clients keep changing a document to which it brings a new field")
 }
 
 /// Nobody else knows an id that is made up.

@@ -117,7 +117,9 @@ impl Shared {
         let writes = Vec::from_iter(members.iter().flat_map(|member| &member.writes).cloned());
         let first = &members[0];
         let terms = Terms { is_team: true, ..first.terms_to_aim_again() };
-        let Ok(mut all) = self.aim(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await else {
+        let Ok(mut all) =
+            self.aim_conceding(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await
+        else {
             return std::mem::take(members);
         };
         let mut end = 0;
