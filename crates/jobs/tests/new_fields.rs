@@ -415,3 +415,24 @@ fn no_field_comes_from_a_copy_or_a_failure_among_many_writers_of_one_document() 
         assert_eq!(names(&source).iter().filter(|name| name.starts_with("f0_")).count(), 1);
     });
 }
+
+#[test]
+fn a_template_without_a_type_gives_the_options_of_texts_to_its_texts_alone() {
+    for_seeds(1, shape, async |rig| {
+        let prefixes = json!({"min_chars": 1, "max_chars": 3});
+        let options =
+            json!({"norms": false, "index_options": "docs", "index_phrases": true, "index_prefixes": prefixes});
+        let typed = |kind: &str| {
+            let mut definition = options.clone();
+            definition["type"] = kind.into();
+            definition
+        };
+        for (index, mapping) in [("untyped", options.clone()), ("dynamic", typed("{dynamic_type}"))] {
+            let templates = json!([{"all": {"match": "*", "mapping": mapping}}]);
+            rig.must(&format!("PUT /{index}"), json!({"mappings": {"dynamic_templates": templates}})).await;
+            rig.must(&format!("POST /{index}/_doc"), json!({"n": 1, "part": {"name": "leg"}})).await;
+            let mapped = rig.get(&format!("/{index}/_mapping")).await[index]["mappings"]["properties"].take();
+            assert_eq!(mapped, json!({"n": {"type": "long"}, "part": {"properties": {"name": typed("text")}}}));
+        }
+    });
+}

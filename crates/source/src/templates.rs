@@ -13,6 +13,7 @@ const MAX_NAME_CHARS: usize = 256;
 const MAX_AUTOMATON_BYTES: usize = 8 << 20;
 const DETECTED_TYPES: [&str; 7] = ["*", "string", "long", "double", "boolean", "date", "object"];
 const CONDITIONS: [&str; 5] = ["match", "path_match", "match_mapping_type", "unmatch", "path_unmatch"];
+const OPTIONS_OF_TEXTS: [&str; 4] = ["norms", "index_options", "index_phrases", "index_prefixes"];
 
 /// The templates without their names, in order.
 pub struct Templates(Vec<Template>);
@@ -121,12 +122,27 @@ impl Templates {
         // A name that is longer is refused in any case, and must not be multiplied first.
         let name = String::from_iter(name.chars().take(MAX_NAME_CHARS));
         let dynamic_type = usual_type.as_str().unwrap_or_default();
+        let mut mapping = template.mapping.clone();
+        if dynamic_type != "text" {
+            remove_options_of_texts(&mut mapping);
+        }
         let mut definition =
-            replaced(&template.mapping, &|text| text.replace("{dynamic_type}", dynamic_type).replace("{name}", &name));
+            replaced(&mapping, &|text| text.replace("{dynamic_type}", dynamic_type).replace("{name}", &name));
         if definition.get("type").is_none() {
             definition["type"] = usual_type.clone();
         }
         Some(definition)
+    }
+}
+
+/// Wherever the type depends on the value.
+fn remove_options_of_texts(mapping: &mut Json) {
+    let Json::Object(field) = mapping else { return };
+    if field.get("type").is_none_or(|given| given == "{dynamic_type}") {
+        field.retain(|option, _| !OPTIONS_OF_TEXTS.contains(&option.as_str()));
+    }
+    if let Some(Json::Object(multi_fields)) = field.get_mut("fields") {
+        multi_fields.values_mut().for_each(remove_options_of_texts);
     }
 }
 

@@ -33,6 +33,9 @@ const ROOT_DEFAULTS: [(&str, &str); 2] = [("_routing", "{}"), ("enabled", "true"
 const INHERITED_DEFAULTS: [(&str, &str); 3] =
     [("coerce", "true"), ("ignore_malformed", "false"), ("similarity", "BM25")];
 
+/// In a dynamic template. It keeps the options of a text, which only the texts that it maps then get.
+const DYNAMIC_TYPE: &str = "{dynamic_type}";
+
 /// What decides which options are idle.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
@@ -62,7 +65,7 @@ pub fn remove(mappings: &mut Json, context: Context) {
     let templates = root.get_mut("dynamic_templates").and_then(Json::as_array_mut).into_iter().flatten();
     for template in templates.filter_map(Json::as_object_mut).flat_map(Map::values_mut) {
         if let Some(Json::Object(field)) = template.get_mut("mapping") {
-            remove_from_field(field, context);
+            remove_from_field(field, DYNAMIC_TYPE, context);
         }
     }
 }
@@ -70,13 +73,15 @@ pub fn remove(mappings: &mut Json, context: Context) {
 fn remove_below(parent: &mut Map<String, Json>, context: Context) {
     for key in ["properties", "fields"] {
         let children = parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flat_map(Map::values_mut);
-        children.filter_map(Json::as_object_mut).for_each(|field| remove_from_field(field, context));
+        children.filter_map(Json::as_object_mut).for_each(|field| remove_from_field(field, "object", context));
     }
 }
 
-fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
-    let is_text = field.get("type").is_some_and(|kind| kind == "text" || kind == "search_as_you_type");
-    let takes_prefixes = field.get("type").is_some_and(|kind| kind == "text");
+fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context: Context) {
+    let kind = field.get("type").and_then(Json::as_str).unwrap_or(default_type);
+    let takes_prefixes = kind == "text" || kind == DYNAMIC_TYPE;
+    let is_text = takes_prefixes || kind == "search_as_you_type";
+    let (has_norms, since) = if kind == DYNAMIC_TYPE { (context.has_prefixes, 9) } else { (context.has_norms, 8) };
     let formats = field.get("format").and_then(Json::as_str).unwrap_or("strict_date_optional_time");
     if field.get("print_format").is_some_and(|given| given.as_str() == formats.split("||").next()) {
         field.shift_remove("print_format");
@@ -85,14 +90,16 @@ fn remove_from_field(field: &mut Map<String, Json>, context: Context) {
         let warning = match (option.as_str(), text_of(value).as_str()) {
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
             _ if !context.has_defaults && is_among(&INHERITED_DEFAULTS, option, value) => return false,
-            ("norms", "false") | ("index_phrases", "true") if is_text && context.has_norms => return true,
+            ("norms", "false") | ("index_phrases", "true") if is_text && has_norms => return true,
             ("index_prefixes", _) if takes_prefixes && context.has_prefixes => return true,
             ("index_prefixes", _) if takes_prefixes => {
                 "[index_prefixes] is not kept before the upgrade to cluster version 9 is finished".into()
             }
             ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
             ("norms", "true" | "false") => {
-                "[norms] has no effect on this type, or before the upgrade to cluster version 8 is finished".into()
+                format!(
+                    "[norms] has no effect on this type, or before the upgrade to cluster version {since} is finished"
+                )
             }
             ("index_options", "docs") if is_text && context.has_prefixes => return true,
             ("index_options", "docs") if is_text => {
