@@ -24,3 +24,14 @@ A byte in each grant. On a cluster that is never quiet, no edit leaves such a do
 
 A client that begins to write just after a lull waits for the whole edit, which with its tries took 22 and 29 s: `testing/reproducers/write_after_a_lull_meets_an_outgrown_edit.py`. So does one beside a copy, a restore or a reissue of that document. Deleting ten million postings held writes for 2.9 s.
 Only [building a version aside](e6-a-bulk-holds-up-other-writes.md) would cure that, short of refusing what the manual offers.
+
+## A last attempt
+
+With a release build on six shared cores, the epoch of the reproducer's edit held the watermark for 10 and 11 s. One of ten million postings held it for 3.1 s.
+
+| Option | Why it is no cure |
+| --- | --- |
+| [Price the edit at its gateway](v9-an-outgrown-edit-chose-a-type.md) | That spares the partitions only the tries that fail, which held the watermark for 1.4 s at most. The one that succeeds is the long one. |
+| Make it quicker | Sorting takes a quarter of the time, reading the same numbers for each multi-field as much, and page faults a seventh. Without the first two it would still take the whole default `timeout`. |
+| A longer lull | The client that writes just after it would fail all the same. |
+| Refuse it, with a 400 | That would keep the contract, but `bb576157` offers edits of up to 4,000 million. |
