@@ -29,6 +29,8 @@ def body():
         finish(cluster)
         time.sleep(15)
         if (second := read(cluster, 1)) is None:
+            if os.environ.get("CONTROL"):
+                return "a slice was refused, though the one before it is still open"
             first, second = read(cluster, 0), read(cluster, 1)
         if sorted(found := first + second) != list(range(200)):
             return f"the slices gave {len(set(found))} of 200 documents, in {len(found)} hits"

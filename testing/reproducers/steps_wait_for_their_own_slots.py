@@ -33,7 +33,7 @@ def body(c):
     # Each takes some tens of milliseconds. To be refused at once for an overload is no defect.
     with ThreadPoolExecutor(1 if os.environ.get("CONTROL") else 12) as clients:
         for _ in range(20):
-            answers = list(clients.map(lambda _: c.ask("POST", "/shop/_search?timeout=60s", SEARCH, timeout=90), range(12)))
+            answers = list(clients.map(lambda _: c.ask("POST", "/shop/_search?timeout=15s", SEARCH), range(12)))
             say(sum(status == 200 for status, _ in answers), "were answered")
             if stuck := [answer for _, answer in answers if "[timeout]" in str(answer)]:
                 return f"{len(stuck)} searches stood until their timeout: {stuck[0]}"
