@@ -33,7 +33,7 @@ pub use epochal_coordinator::{
     NewJob, RunId, Switch,
 };
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
-pub use epochal_replica::{Phase, Timing};
+pub use epochal_replica::{Phase, Timing, messages::LARGE_SLICE_BYTES};
 pub use epochal_search::{
     Frequency, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object, occurrences,
     rank_objects, windows,
@@ -45,6 +45,7 @@ pub use relay::serve_as_relay;
 pub use slices::{OldSlices, Slicing};
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
+pub use write::WAIT_OF_A_MIRROR;
 
 use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};

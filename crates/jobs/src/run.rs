@@ -11,7 +11,9 @@
 use crate::step::{News, PATIENCE};
 use crate::{Job, Stage, Step};
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobId, JobState, JobStep, NewJob, RunId};
+use epochal_gateway::{
+    Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobState, JobStep, NewJob, RunId,
+};
 use epochal_model::ErrorKind;
 use epochal_platform::Task;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -142,7 +144,8 @@ impl<J: Job> Run<J> {
                 }
                 Err(failure) => failure,
             };
-            self.step.wanted = None;
+            // Nothing rests on a delay, and the next try may depend on it.
+            self.step.wanted.take_if(|effect| !matches!(effect, JobEffect::SlowWrites(..)));
             if failure.is_key_reused() {
                 return self.give_up_step(&standing);
             }

@@ -4,7 +4,7 @@ use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Sellers, reshape};
 use epochal_sim::Condition;
-use futures::future::{join, join3};
+use futures::future::{join, join_all, join3};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use tokio::time::sleep;
@@ -96,6 +96,61 @@ fn a_switch_ends_though_edits_come_faster_than_it_can_follow_them() {
             () = edit => panic!("it has not ended: {}", rig.get("/_tasks?detailed").await),
         }
     });
+}
+
+/// Switches `shop` while small patches of large documents keep the one partition at the rate that its memory allows.
+fn switch_beside_a_flood(of_index: &str, clients: usize, photo_bytes: usize, cancels: bool) {
+    let shape = || epochal_sim::Shape::new(["gcdt"; 3]).with_sets(1).with_memory(768 << 20);
+    for_seeds(1, shape, async |rig| {
+        for index in ["shop", "other"] {
+            rig.must(&format!("PUT /{index}"), json!({"mappings": {"dynamic": false}})).await;
+            rig.must(&format!("PUT /{index}/_doc/edited"), json!({"photo": "A".repeat(30_000)})).await;
+        }
+        for id in 0..5 {
+            rig.must(&format!("PUT /shop/_doc/{id}"), json!({"photo": "A".repeat(photo_bytes)})).await;
+        }
+        let edit = async |client| {
+            for n in 0.. {
+                let patch = json!({"doc": {"n": [client, n]}}).to_string();
+                rig.send(0, &format!("POST /{of_index}/_update/edited"), None, &patch).await;
+                sleep(SECOND / 20).await;
+            }
+        };
+        let switch = async {
+            sleep(5 * SECOND).await;
+            let body = json!({"source": {"index": "shop"}, "dest": {"index": "shop-1"}, "delete_source": true});
+            let line = "POST /_reindex/_switch?wait_for_completion=false";
+            let (_, task) = rig.send(1, line, None, &body.to_string()).await.unwrap();
+            if cancels {
+                sleep(5 * SECOND).await;
+                rig.must("POST /_tasks/_cancel", "").await;
+            }
+            let done = rig.wait_for(&task).await;
+            assert!(done["switched"] == !cancels && (cancels || done["created"] == 6), "{done}");
+        };
+        tokio::select! {
+            biased;
+            () = switch => {}
+            () = sleep(90 * SECOND) => panic!("it has not ended: {}", rig.get("/_tasks?detailed").await),
+            _ = join_all((0..clients).map(edit)) => unreachable!(),
+        }
+    });
+}
+
+#[test]
+fn a_switch_ends_though_small_edits_leave_no_room_for_its_large_documents() {
+    switch_beside_a_flood("shop", 30, 100_000, false);
+}
+
+/// So many clients take all of the rate even when they are slowed down.
+#[test]
+fn a_switch_that_finds_no_room_can_be_cancelled() {
+    switch_beside_a_flood("shop", 100, 100_000, true);
+}
+
+#[test]
+fn a_switch_ends_though_small_edits_of_another_index_leave_no_room_for_large_slices() {
+    switch_beside_a_flood("other", 100, 30_000, false);
 }
 
 /// Begins a slow switch of `shop` to `shop-1`, and returns once that has copied something.

@@ -63,6 +63,9 @@ const MEMORY_FOR_EACH_WRITE: usize = 512;
 const TRIES_TO_FORESEE: usize = 3;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
+/// A batch of a live reindex waits no longer for room, since its job can make some by slowing others' writes. Any debt
+/// that a partition's throttle had to begin with is paid in this time.
+pub const WAIT_OF_A_MIRROR: Duration = Duration::from_secs(7);
 
 pub(crate) struct Queue {
     requests: Mutex<VecDeque<Request>>,
@@ -329,12 +332,16 @@ impl Gateway {
             queue.requests.lock().push_back(request);
             queue.arrived.notify_one();
         }
+        let mut waits_for_room_until = deadline - TIME_AFTER_NO_ROOM.min(timeout / 2);
+        if mirrors {
+            waits_for_room_until = waits_for_room_until.min(Instant::now() + WAIT_OF_A_MIRROR);
+        }
         let mut ticket = Some(ticket);
         let replied = async {
             tokio::select! {
                 biased;
                 replied = replied => replied,
-                () = claim.withdraw_for_want_of_room(deadline - TIME_AFTER_NO_ROOM.min(timeout / 2)) => {
+                () = claim.withdraw_for_want_of_room(waits_for_room_until) => {
                     Ok(Err(ErrorKind::Overloaded.because("the replicas are being sent more than their memory allows")))
                 }
                 // Many that wait for their turn would pass for an overload, in which everybody's requests are refused.

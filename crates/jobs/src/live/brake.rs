@@ -30,4 +30,10 @@ impl Brake {
         }
         (former + self.delay > Duration::ZERO).then_some(self.delay)
     }
+
+    /// Takes note of a step that found no room for its writes, and gives the delay to ask for.
+    pub fn after_stall(&mut self) -> Duration {
+        (self.swamped_for, self.delay) = (2 * GRACE, MOST_DELAY);
+        self.delay
+    }
 }

@@ -5,11 +5,11 @@ use crate::fractions::{NewNumbers, Seen};
 use crate::provenance::vouch_for;
 use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
+use epochal_gateway::{ChangePage, LARGE_SLICE_BYTES, ReadOptions, Reader, WantedChanges};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Action, Change, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Expect,
-    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Quota, Seq, Write,
+    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Quota, Seq, Slot, Write,
 };
 use epochal_platform::in_proportion_to;
 use futures::future::try_join_all;
@@ -24,6 +24,8 @@ use tokio::time::Instant;
 /// A batch is light, so that the coordinator has it wait behind no large bulk, and no edit waits long behind it.
 const BATCH_WRITES: usize = 250;
 const BATCH_BYTES: usize = 128 << 10;
+/// More than a write takes in a slice, besides its id, its routing and its source.
+const BYTES_FOR_A_WRITE: usize = 128;
 const MAX_BATCHES_AT_ONCE: usize = 64;
 /// Of each partition in a step: some four batches, which are written one after another.
 const SCAN_BYTES: usize = 384 << 10;
@@ -166,7 +168,6 @@ struct Scanned {
 }
 
 pub struct Copied {
-    pub created: u64,
     pub changes: u64,
     /// Whether the destination has all changes up to the epoch that was read.
     pub has_caught_up: bool,
@@ -175,13 +176,14 @@ pub struct Copied {
 /// A write, with the epoch of its original.
 type Copy = (Write, Epoch);
 
-/// It leaves the position and the scan as they were if it fails.
+/// It leaves the position and the scan as they were if it fails, but adds to `created` in any case.
 pub async fn step(
     step: &mut Step,
     indexes: &Indexes,
     position: &mut ChangePosition,
     scan: Option<&mut Scan>,
     width: usize,
+    created: &AtomicU64,
 ) -> Result<Copied> {
     let account = step.request().account.part();
     let memory = step.gateway().memory() / 256;
@@ -209,7 +211,7 @@ pub async fn step(
     let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
     let documents_scanned = documents.len();
     let changes_read = changes.iter().filter(|change| change.change != Change::NotFound).count() as u64;
-    let mut batches = in_proportion_to(account.charged(), || batches(indexes, changes, documents));
+    let mut batches = in_proportion_to(account.charged(), || batches(indexes, partitions, changes, documents));
     let writes = Vec::from_iter(batches.iter().flatten().map(|(write, _)| write));
     let new = NewNumbers::of(step, &account, writes).await?;
     let is_in_doubt = new.are_in_doubt(Some(&source.schema));
@@ -231,8 +233,8 @@ pub async fn step(
     let largest = batches.iter().map(|batch| batch.iter().map(|(write, _)| write.action.bytes()).sum()).max();
     let room = Quota::Bodies.of(step.gateway().memory()) / 2 / BATCH_BYTES.max(largest.unwrap_or(0));
     let at_once = batches.len().div_ceil(rounds).min(room).clamp(1, MAX_BATCHES_AT_ONCE);
-    let created = AtomicU64::new(0);
-    let writes = Vec::from_iter(batches.into_iter().map(|batch| write(step, &source, batch, &created)));
+    let tally = Tally { created, batches: AtomicU64::new(0) };
+    let writes = Vec::from_iter(batches.into_iter().map(|batch| write(step, &source, batch, &tally)));
     stream::iter(writes).buffer_unordered(at_once).try_collect::<()>().await?;
 
     step.count(if only_looks { 0 } else { documents_scanned });
@@ -240,7 +242,7 @@ pub async fn step(
     if let Some((scan, passed)) = scan.zip(passed) {
         *scan = passed;
     }
-    Ok(Copied { created: created.into_inner(), changes: changes_read, has_caught_up: !has_more })
+    Ok(Copied { changes: changes_read, has_caught_up: !has_more })
 }
 
 /// Replaces some more of the destination's documents and deletes with deletes of the version 0. Returns the rest of them, and
@@ -250,25 +252,31 @@ pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan,
     let read = |reader: Reader| async move {
         super::find(&reader, &indexes.source)?;
         let destination = super::find(&reader, &indexes.destination)?;
-        Ok((scan.next(&reader, &destination, SCAN_BYTES, usize::MAX).await?, destination))
+        Ok((scan.next(&reader, &destination, SCAN_BYTES, usize::MAX).await?, destination, reader.partitions()?))
     };
     let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
     let read = step.gateway().read_for(&account, options, read).await?;
-    let (Scanned { documents, rest, .. }, destination) = read.value;
+    let (Scanned { documents, rest, .. }, destination, partitions) = read.value;
     let deletes = documents.into_iter().filter(|it| it.source.is_some() || it.version > 0).map(|it| Document {
         version: 0,
         source: None,
         ..it
     });
-    for batch in batches(indexes, Vec::new(), deletes.collect()) {
-        write(step, &destination, batch, &AtomicU64::new(0)).await?;
+    let tally = Tally { created: &AtomicU64::new(0), batches: AtomicU64::new(0) };
+    for batch in batches(indexes, partitions, Vec::new(), deletes.collect()) {
+        write(step, &destination, batch, &tally).await?;
     }
     Ok((rest, read.epoch))
 }
 
 /// No two of their writes are of one document, so they may be applied in any order. A document that was scanned has had
-/// no change.
-fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Document>) -> Vec<VecDeque<Copy>> {
+/// no change. Only a large document makes a large slice, since a busy partition lets all small ones go first.
+fn batches(
+    indexes: &Indexes,
+    partitions: Partitioning,
+    changes: Vec<DocumentChange>,
+    documents: Vec<Document>,
+) -> Vec<VecDeque<Copy>> {
     let mut later = BTreeSet::new();
     let mut is_last = Vec::from_iter(changes.iter().rev().map(|change| later.insert(&change.id)));
     let last_changes = changes.into_iter().filter(|_| is_last.pop() == Some(true));
@@ -283,36 +291,51 @@ fn batches(indexes: &Indexes, changes: Vec<DocumentChange>, documents: Vec<Docum
         cost: Since(0),
     });
     let mut batches = Vec::<VecDeque<Copy>>::new();
-    let mut bytes = 0;
+    let (mut bytes, mut slices) = (0, BTreeMap::new());
     for document in changed.chain(documents) {
         let original = Since(Some(Original { seq: document.seq, epoch: document.shown_epoch() }));
         let Document { id, version, epoch, routing, source, .. } = document;
-        if batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
+        let action = source.map_or(Action::Delete, Action::Index);
+        let partition = partitions.partition_of(Slot::of(&id));
+        let in_slice = BYTES_FOR_A_WRITE + id.len() + routing.as_ref().map_or(0, String::len) + action.bytes();
+        let makes_large = slices.get(&partition).is_some_and(|slice| slice + in_slice >= LARGE_SLICE_BYTES);
+        if makes_large || batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
             batches.push(VecDeque::new());
-            bytes = 0;
+            (bytes, slices) = Default::default();
         }
+        bytes += action.bytes();
+        *slices.entry(partition).or_insert(0) += in_slice;
         let version = Some(ExternalVersion { number: version, may_repeat: true });
         let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), original, ..Extras::default() }));
         let expect = Expect::Same(indexes.destination.1);
-        let action = source.map_or(Action::Delete, Action::Index);
-        bytes += action.bytes();
         let write = Write { index: indexes.destination.0.clone(), expect, id: Some(id), action, if_seq: None, extras };
         batches.last_mut().expect("there is one by now").push_back((write, epoch));
     }
     batches
 }
 
-async fn write(step: &Step, source: &Arc<Index>, mut left: VecDeque<Copy>, created: &AtomicU64) -> Result<()> {
+/// What the batches of one step have done so far.
+struct Tally<'a> {
+    created: &'a AtomicU64,
+    batches: AtomicU64,
+}
+
+async fn write(step: &Step, source: &Arc<Index>, mut left: VecDeque<Copy>, tally: &Tally<'_>) -> Result<()> {
     let (gateway, account) = (step.gateway(), step.request().account.part());
     let mut at_once = left.len();
     while !left.is_empty() {
         let batch = Vec::from_iter(left.iter().take(at_once).map(|(write, _)| write.clone()));
-        let count = batch.len();
-        let outcomes = gateway.write_for(&account, batch, step.fresh_key(), step.time_left()).await?;
+        let (count, written_before) = (batch.len(), tally.batches.load(Relaxed));
+        let outcomes = match gateway.write_for(&account, batch, step.fresh_key(), step.time_left()).await {
+            // The room has gone to others of its step.
+            Err(Error { kind: ErrorKind::Overloaded, .. }) if tally.batches.load(Relaxed) > written_before => continue,
+            outcomes => outcomes?,
+        };
+        tally.batches.fetch_add(1, Relaxed);
         let mut unpaid = Vec::new();
         for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
             match outcome.result {
-                Ok(written) => _ = created.fetch_add(u64::from(written.change == Change::Created), Relaxed),
+                Ok(written) => _ = tally.created.fetch_add(u64::from(written.change == Change::Created), Relaxed),
                 Err(error) if is_too_costly(&error) && vouch_for(step, &mut write, source, written).await? => {
                     unpaid.push((write, written));
                 }

@@ -20,11 +20,12 @@ use epochal_api::shared::{count_documents, create_like, is_still_like};
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
-use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch};
+use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch, WAIT_OF_A_MIRROR};
 use epochal_model::{ChangePosition, Epoch, ErrorKind, Index, IndexId, check_index_name};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -54,6 +55,10 @@ pub struct LiveReindex {
     width: usize,
     next_release: Instant,
     brake: Brake,
+    /// The documents that no cursor counts yet. A step that fails may have created some.
+    created: AtomicU64,
+    /// Since when it has found no room, and has at most caught up with the changes between its tries.
+    stalled_since: Option<Instant>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,6 +120,8 @@ impl Job for LiveReindex {
             width: MAX_WIDTH,
             next_release: Instant::now() + BETWEEN_RELEASES,
             brake: Brake::default(),
+            created: AtomicU64::new(0),
+            stalled_since: None,
         };
         [source, dest, body].into_iter().try_for_each(Object::finish)?;
         check_index_name(&job.destination)?;
@@ -205,6 +212,7 @@ impl Job for LiveReindex {
             }
             (Phase::Clearing(scan), _) => {
                 let (rest, epoch) = copy::clear(step, &progress.indexes, scan).await?;
+                self.created = AtomicU64::new(0);
                 // Nothing has been copied yet, so no earlier change will be needed.
                 progress.position = ChangePosition::after(epoch);
                 progress.phase = if rest.is_finished() {
@@ -220,6 +228,8 @@ impl Job for LiveReindex {
                 let steps = hold(progress).div_duration_f64(BETWEEN_STEPS) as u32;
                 progress.phase = Phase::Following(REST_FOR_A_HOLD * steps);
                 progress.failed_switches += 1;
+                // While the cursor says that it is switching, any other effect would pass for the switch.
+                return Ok(None);
             }
             (Phase::Following(0), writers) => {
                 progress.awaited = writers.err().filter(|_| is_at_9).map(|error| error.reason);
@@ -232,7 +242,7 @@ impl Job for LiveReindex {
         }
         let scan = if let Phase::Scanning(scan) = &mut progress.phase { Some(scan) } else { None };
         let (began, is_scanning) = (Instant::now(), scan.is_some());
-        let copied = copy::step(step, &progress.indexes, &mut progress.position, scan, self.width).await;
+        let copied = copy::step(step, &progress.indexes, &mut progress.position, scan, self.width, &self.created).await;
         self.width = match &copied {
             Err(failure) if failure.is_over_budget() || failure.status == 429 => self.width / 2,
             _ => MAX_WIDTH.min(self.width + 1),
@@ -250,12 +260,22 @@ impl Job for LiveReindex {
             (progress.phase, progress.created) = (Phase::Clearing(Scan::of_all()), 0);
             return Ok(None);
         }
-        let Copied { created, changes, has_caught_up } = copied?;
+        let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
+        // Small edits that take all of a partition's rate keep a large document out for as long as they go on.
+        if began.elapsed() >= WAIT_OF_A_MIRROR && copied.as_ref().is_err_and(|failure| failure.status == 429) {
+            if self.stalled_since.get_or_insert(began).elapsed() > PATIENCE {
+                return Ok(copied.err().map(|failure| self.fail(step, progress, failure)));
+            } else if is_at_9 {
+                step.ask_for(JobEffect::SlowWrites(source, self.brake.after_stall()));
+            }
+        }
+        let Copied { changes, has_caught_up } = copied?;
+        let created = std::mem::take(self.created.get_mut());
+        self.stalled_since.take_if(|_| has_caught_up);
         progress.is_behind = !has_caught_up;
         progress.created += created;
         progress.changes += changes;
 
-        let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
         let is_swamped = !has_caught_up || changes > created && began.elapsed() > LONGEST_STEP;
         if let Some(delay) =
             self.brake.after(began.elapsed(), is_swamped, is_scanning || progress.awaited.is_some()).filter(|_| is_at_9)
