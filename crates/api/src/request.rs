@@ -205,8 +205,27 @@ impl<'a> Request<'a> {
 
     /// A key for one of the changes that follow a [choice](Self::first_choice), which has taken the request's own.
     pub fn key_of_part(&self, name: &str) -> Result<Option<IdempotencyKey>> {
-        let own = self.key_of_whole()?.map(|key| IdempotencyKey::new(format!("{} {name}", key.key).as_bytes(), &[]));
-        Ok(own.map(|key| key.of(self.owner).of_application(self.application)))
+        Ok(self.key_of_whole()?.map(|whole| self.derive_key(whole, name)))
+    }
+
+    fn derive_key(&self, whole: IdempotencyKey, name: &str) -> IdempotencyKey {
+        let key = IdempotencyKey::new(format!("{} {name}", whole.key).as_bytes(), &[]);
+        key.of(self.owner).of_application(self.application)
+    }
+
+    /// The indexes that the answer is to name, given those that this copy is about to change under a key. Unlike a
+    /// [choice](Self::first_choice), an earlier copy's count only if its change has been decided.
+    pub async fn names_to_report(&self, key: Option<IdempotencyKey>, own: Vec<String>) -> Result<Vec<String>> {
+        let Some(whole) = key else { return Ok(own) };
+        let Request { gateway, deadline, .. } = self;
+        let (key, state) = (self.derive_key(whole, "names"), serde_json::to_vec(&own).expect("names serialize"));
+        let mut kept =
+            gateway.bookmark(Bookmark { state: state.clone(), ..Bookmark::default() }, key, deadline.left()).await?;
+        while kept.state != state && !gateway.is_decided(whole, deadline.left()).await? {
+            let next = Bookmark { step: kept.step + 1, state: state.clone(), ..kept };
+            kept = gateway.bookmark(next, key, deadline.left()).await?;
+        }
+        serde_json::from_slice(&kept.state).map_err(|_| Failure::panic())
     }
 }
 

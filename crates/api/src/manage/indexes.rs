@@ -336,11 +336,14 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     let terms = request.terms()?;
     let chosen = read_as(&mut request, Some(expression), |it| it, |_, index| (index.id, index.name.clone()));
     let chosen = chosen.await?;
-    let (ids, names) = match chosen.value {
-        Ok(chosen) => chosen.into_iter().unzip(),
-        Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| Vec::new()),
+    let is_at_9 = request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await?;
+    let names = chosen.value.iter().flatten().map(|(_, name)| name.clone()).collect();
+    let names = request.names_to_report(terms.key.filter(|_| is_closed && is_at_9), names).await?;
+    let ids = match chosen.value {
+        Ok(chosen) => chosen.into_iter().map(|(id, _)| id).collect(),
+        Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| names),
     };
-    if !request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
+    if !is_at_9 {
         if is_closed {
             request.warnings.add("the index stays open, since the upgrade to cluster version 9 is not finished");
         }

@@ -338,11 +338,11 @@ pub fn result_window(schema: &Schema) -> u64 {
 
 /// `PUT _settings`. All of its indexes change in one epoch.
 pub async fn change(request: Request<'_>, expression: Option<&str>) -> Result<Reply> {
-    change_all(request, expression).await.map(|_| Reply::ok(&json!({"acknowledged": true})))
+    change_all(request, expression, false).await.map(|_| Reply::ok(&json!({"acknowledged": true})))
 }
 
-/// Gives the names of the indexes.
-async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Result<Vec<String>> {
+/// Gives the names of the indexes. If they `are_reported`, all copies of the request get the same.
+async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_reported: bool) -> Result<Vec<String>> {
     let mut body = json::parse(&request.required_body()?, request.meter())?;
     if let Some(inner) = body.as_object_mut().filter(|body| body.len() == 1).and_then(|it| it.remove("settings")) {
         body = inner;
@@ -372,6 +372,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
             .await?;
     let (epoch, chosen) = (chosen.epoch, chosen.value);
     let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
+    let names = request.names_to_report(terms.key.filter(|_| are_reported), names).await?;
     let chosen = chosen.and_then(|chosen| {
         let unchanged = |(id, own, _)| shards.is_none_or(|asked| asked == own).then_some(id);
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
@@ -429,7 +430,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>) -> Resul
 pub async fn block(request: Request<'_>, expression: &str, kind: &str) -> Result<Reply> {
     request.object("block")?.finish()?;
     let body = json!({format!("blocks.{kind}"): true}).to_string().into();
-    let names = change_all(Request { body, ..request }, Some(expression)).await?;
+    let names = change_all(Request { body, ..request }, Some(expression), true).await?;
     let indexes = Vec::from_iter(names.iter().map(|name| json!({"name": name, "blocked": true})));
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "indices": indexes})))
 }

@@ -5,7 +5,7 @@
 
 use crate::admin::outcome_unknown;
 use crate::write::patience::{Keyed, too_late};
-use crate::{Shared, punctual};
+use crate::{Gateway, Shared, deadline, punctual};
 use epochal_coordinator::{Decision, Intent, KeyUse, Limits, Outcome};
 use epochal_model::{ApiKey, Epoch, Error, IdempotencyKey, Partitioning, ReplicaSet, Write, WriteOutcome};
 use epochal_replica::messages::{ItemResult, Kept, ReadKeptResults};
@@ -13,6 +13,7 @@ use epochal_replica::{Hedge, ids};
 use futures::future::join_all;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Why a request goes no further.
@@ -35,6 +36,17 @@ pub(crate) struct Retry {
     pub first: Epoch,
     /// The epoch in which that was found out.
     pub retried: Epoch,
+}
+
+impl Gateway {
+    /// Whether an earlier copy of a request has had its outcome. It fails if the key is another request's.
+    pub async fn is_decided(&self, key: IdempotencyKey, timeout: Duration) -> Result<bool, Error> {
+        match self.0.prepare(Intent::Nothing, Some(&Keyed::begin(self, key, timeout)), None, deadline(timeout)).await {
+            Ok(()) => Ok(false),
+            Err(Stop::Applied(_)) => Ok(true),
+            Err(Stop::Refused(error)) => Err(error),
+        }
+    }
 }
 
 impl Shared {

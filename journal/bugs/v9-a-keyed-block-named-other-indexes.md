@@ -1,0 +1,16 @@
+# A keyed retry of a block or a close named other indexes
+
+**How it showed.** An independent check of promises sent `_block/write` and `_close` again with their `Idempotency-Key`. Once the alias had moved, the answer said that the new index was blocked, which it was not.
+After a delete it named none, and a pattern named indexes that were made since. No retry acted on any of those.
+
+**The cause.** Each copy looked its names up anew, and the coordinator's receipt says only that the change was made.
+
+**The fix.** Before it proposes the change, a copy keeps its names in a bookmark, under a key that is derived from the request's. A later copy with other names replaces them only if the change has not been decided (`Request::names_to_report`).
+Two copies that run at the same moment, on either side of a change of the alias, can still both be given the names of the one that came second.
+
+**What was rejected.** `Request::first_choice`, which serves `_cancel`, takes the request's own key. A gateway of the last release would take that bookmark for the change, and acknowledge a block that was never set.
+And after a 503, a retry would block the index that the name once meant.
+
+**The test.** `keyed_block_names_other_indexes.py`.
+
+**What it cost.** With a key, these two requests take one more epoch and one more receipt.
