@@ -11,3 +11,4 @@ The first does not fill the table of idempotency keys, which takes 12,000 keyed 
 The second does not count the time that the client needs to send its body, nor does it overload the gateway.
 
 `amplify` later found [another way past the budget](../testing/amplify-learns-version-8.md#on-the-new-build), which is open.
+The second script later failed, which led to [a fix](v9-a-bulk-used-up-the-time-kept-for-its-answer.md).

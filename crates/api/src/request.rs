@@ -275,15 +275,19 @@ impl Deadline {
 
     /// How much longer the work may take.
     pub fn left(&self) -> Duration {
+        self.time_for_work().saturating_sub(self.arrived.elapsed())
+    }
+
+    fn time_for_work(&self) -> Duration {
         let more = Duration::from_secs((self.bytes.load(Relaxed) / BYTES_FOR_A_SECOND) as u64);
         let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT + more);
-        timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
+        timeout - TIME_TO_REPLY.min(timeout / 10)
     }
 
     /// The same for a request whose body has so many bytes.
     pub fn left_beside(&self, bytes: usize) -> Duration {
-        let left = self.left();
-        left - (TIME_FOR_A_BYTE * bytes.try_into().unwrap_or(u32::MAX)).min(left / 4)
+        let kept_back = (TIME_FOR_A_BYTE * bytes.try_into().unwrap_or(u32::MAX)).min(self.time_for_work() / 4);
+        self.left().saturating_sub(kept_back)
     }
 
     /// For what asks every node, and waits for a silent one. To wait for less would have a slow node pass for dead.
@@ -314,4 +318,15 @@ fn a_large_write_has_more_time_unless_it_names_its_own_and_keeps_some_back() {
     };
     assert_eq!([left(None, 0), left(None, 100_000_000)], [4990, 27_790]);
     assert_eq!([left(Some(1500), 100_000_000), left(Some(410), 100_000_000)], [1290, 300]);
+}
+
+#[test]
+fn what_a_large_write_keeps_back_does_not_shrink_as_its_time_runs_out() {
+    epochal_platform::sim::World::run(0, |_| async {
+        let deadline = Deadline::at(WallTime(0));
+        deadline.set(Duration::from_secs(1));
+        tokio::time::sleep(deadline.left_beside(100_000_000)).await;
+        assert_eq!(deadline.left_beside(100_000_000), Duration::ZERO);
+        assert!(deadline.left() > Duration::from_millis(190));
+    });
 }

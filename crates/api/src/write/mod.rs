@@ -18,7 +18,7 @@ use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
 use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
-use epochal_platform::in_proportion_to;
+use epochal_platform::{Deadline, in_proportion_to};
 use item::{Item, Shared};
 use shown::Filters;
 use std::time::Duration;
@@ -115,7 +115,9 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let key = in_proportion_to(request.body.len(), || {
         request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &meaning_of(&shared), &request.body])
     });
-    let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, meter);
+    // What has been parsed must be freed before the client is refused.
+    let deadline = Deadline::after(request.deadline.left_beside(request.body.len()));
+    let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, Meter { deadline, ..meter });
     let (mut writes, labels, mut filters) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left_beside(request.body.len());
