@@ -5,6 +5,7 @@ use crate::harness::{
 };
 use flate2::read::MultiGzDecoder;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
@@ -622,6 +623,42 @@ fn a_copy_without_its_manifest_hides_no_row_of_another() {
     fs::remove_file(data.join("partition-0/store/00000000.terms")).unwrap();
     flip(&other.join("partition-0/store/manifest"), 30);
     assert_eq!(saved(&[&data, &other]).0, DOCUMENTS);
+}
+
+/// The copy without a checkpoint cannot replay the patches, and so gives other seqs to the documents between them.
+#[test]
+fn a_replay_that_passes_over_writes_neither_hides_a_document_nor_repeats_one() {
+    let dir = TempDir::new().unwrap();
+    let [data, other] = ["data", "other"].map(|name| dir.path().join(name));
+    run_server(&data, |client| {
+        client.put("/shop/_doc/patched", json!({"text": ""})).ok();
+        let (mut random, mut ids) = (fastrand::Rng::with_seed(1), 0..);
+        wait_until("there is a checkpoint", || {
+            let lines = ids.by_ref().take(50).flat_map(|id| {
+                let text = String::from_iter((0..4000).map(|_| random.alphanumeric()));
+                let patch = [json!({"update": {"_id": "patched"}}), json!({"doc": {"last": id}})];
+                [patch, [json!({"index": {"_id": id}}), json!({"words": text})]].concat()
+            });
+            assert_eq!(client.post_lines("/shop/_bulk?timeout=60s", lines).ok()["errors"], false);
+            data.join("partition-0/store/manifest").exists()
+        });
+    });
+    lose_first_writes(&data);
+    copy_files(&data, &other);
+    fs::write(other.join("partition-0/store/manifest"), "").unwrap();
+    let segment = data.join("partition-0/store/00000000.rows");
+    (5..95).step_by(3).for_each(|percent| flip(&segment, percent));
+    fs::remove_file(segment.with_extension("terms")).unwrap();
+
+    let ids = |from: &[&Path]| {
+        let to = TempDir::new().unwrap();
+        stdout(salvage(to.path(), from, &["--accept-loss"]));
+        Vec::from_iter(documents(to.path()).iter().map(|it| it["_id"].to_string()))
+    };
+    let (of_both, of_either) = (ids(&[&data, &other]), [ids(&[&data]), ids(&[&other])].concat());
+    let distinct = BTreeSet::from_iter(&of_both);
+    let lost = of_either.iter().filter(|id| !distinct.contains(id)).count();
+    assert_eq!((lost, of_both.len() - distinct.len()), (0, 0));
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
 }
 
 /// The ten minutes promised, and some slack.
-const TOMBSTONE_TTL: Duration = Duration::from_secs(11 * 60);
+pub(super) const TOMBSTONE_TTL: Duration = Duration::from_secs(11 * 60);
 /// Costs are kept as multiples of this, so that the column takes few bits.
 const COST_STEP: u64 = 1024;
 /// Roughly, for a source of ordinary text. It tells the size of a document without reading it.
@@ -210,6 +210,17 @@ struct Texts<'a> {
 
 pub(super) fn id_length(row: &Row) -> usize {
     number(row, ID_LENGTH) as usize
+}
+
+/// Reads all of its blob into a buffer.
+pub(super) fn id(row: &Row, blob: &mut Vec<u8>) -> String {
+    blob.clear();
+    row.blob(blob);
+    String::from_utf8_lossy(&blob[..Stored::of(*row).id_length]).into()
+}
+
+pub(super) fn is_tombstone(row: &Row) -> bool {
+    Stored::of(*row).deleted_until.is_some()
 }
 
 /// When its version was written.

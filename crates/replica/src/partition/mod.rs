@@ -22,6 +22,7 @@ mod histories;
 mod kept;
 mod numbering;
 mod panics;
+mod patchwork;
 mod prices;
 mod pricing;
 mod recent;

@@ -1,11 +1,12 @@
 //! Reads the documents of a partition from stopped nodes' disks, however far those had got, and however damaged they are.
 //!
 //! All replicas log the same records, and give each version the same seq. So their logs are pooled, each checkpoint is
-//! brought to the end of those, and the rows that the best copy cannot read are asked of the next. A record that
+//! brought to the end of those, and what the best copy cannot read is [taken from the others](super::patchwork). A record that
 //! no log has is put together again if its parts are left. Where that fails too, the later writes are
 //! [uncertain](super::uncertain).
 
 use super::digests::Digests;
+use super::patchwork::{Patchwork, Piece, read_rows};
 use super::records::{Record, cluster_of, fingerprints_of};
 use super::staging::Staging;
 use super::uncertain::{Findings, SetAside, Uncertainty};
@@ -19,18 +20,16 @@ use crate::{decode, encode, ids};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Remains};
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Index, IndexId, NodeId, PartitionId, Partitioning, ReplicaSet, Seq,
+    Action, Document, Epoch, EpochHead, Index, IndexId, LogTime, NodeId, PartitionId, Partitioning, ReplicaSet, Seq,
     SourceFilter,
 };
 use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Flaws, Options, Snapshot, Soundness, Store, lacks_manifest};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Reverse, io, sync::Arc, time::Duration};
 
 /// Nothing is flushed, so these hardly matter.
 const OPTIONS: Options = Options { searched: false, memtable_bytes: 64 << 20, memtable_age: Duration::from_secs(3600) };
-/// A read that meets damage is tried again on this fraction of its seqs.
-const NARROWING: u64 = 16;
 
 /// What is left of one partition, with no cluster around it. Its calls block, and it changes no file.
 pub struct Survivor {
@@ -43,8 +42,8 @@ pub struct Survivor {
     slices: BTreeMap<ProposalId, Bytes>,
     copies: Vec<Copy>,
     witnesses: Arc<Witnesses>,
-    /// By index, the documents that are [taken from other copies](Self::borrow) by their ids. `None` if deleted there.
-    borrowed: BTreeMap<IndexId, BTreeMap<String, Option<Document>>>,
+    /// For each index that has been read, unless its best copy has all of it.
+    patchworks: BTreeMap<IndexId, Option<Patchwork>>,
 }
 
 /// One replica's checkpoint.
@@ -54,6 +53,8 @@ struct Copy {
     host: Host,
     dir: Dir,
     replica: Arc<Replica>,
+    /// That of its checkpoint.
+    time: LogTime,
     flaws: Flaws,
     is_outvoted: bool,
     is_replayed: bool,
@@ -69,8 +70,8 @@ struct Copy {
 impl Survivor {
     /// Of a partition that was empty at `origin`, and of which nothing has been found yet.
     pub fn new(id: PartitionId, origin: Epoch, witnesses: Arc<Witnesses>) -> Survivor {
-        let (records, votes, slices, copies, borrowed) = Default::default();
-        Survivor { id, origin, records, votes, slices, copies, witnesses, borrowed }
+        let (records, votes, slices, copies, patchworks) = Default::default();
+        Survivor { id, origin, records, votes, slices, copies, witnesses, patchworks }
     }
 
     /// Takes in one node's replica, and tells what is wrong with its checkpoint, if anything. Those of directories that do
@@ -242,20 +243,25 @@ impl Survivor {
         if self.has_sound_copy() {
             return Ok(false);
         }
-        let mut from = Some(0);
-        while let Some(seq) = from {
-            let (page, is_whole) = self.page(index, seq)?;
-            if !is_whole {
-                return Ok(true);
-            }
-            from = page.next;
-        }
-        Ok(false)
+        self.prepare(index)?;
+        Ok(self.patchworks[&index].as_ref().is_some_and(|it| !it.is_whole))
     }
 
-    /// Some documents from a version on. The first call applies the log, in memory.
-    pub fn scan(&mut self, index: IndexId, from: Seq) -> io::Result<Page> {
-        self.page(index, from).map(|(page, _)| page)
+    /// Some documents, from 0 or from where the last page has ended. The first call applies the log, in memory.
+    pub fn scan(&mut self, index: IndexId, from: u64) -> io::Result<Page> {
+        self.prepare(index)?;
+        let Some(Patchwork { rows, .. }) = &self.patchworks[&index] else { return self.copies[0].scan(index, from) };
+        let snapshots = self.copies.iter().map(|copy| copy.snapshot(index)).collect::<io::Result<Vec<_>>>()?;
+        let (mut documents, mut bytes) = (Vec::new(), 0);
+        for (next, &(seq, place)) in (from..).zip(&rows[from as usize..]) {
+            if bytes > PAGE_BYTES {
+                return Ok(Page { documents, next: Some(next) });
+            }
+            let document = Damage::catch(|| fetch(&snapshots[place], seq))?;
+            bytes += document.as_ref().map_or(0, Document::bytes);
+            documents.extend(document);
+        }
+        Ok(Page { documents, next: None })
     }
 
     /// When a document was last written or deleted, if it has a row of it.
@@ -280,15 +286,8 @@ impl Survivor {
 
     /// The ids of the documents that [`scan`](Self::scan) may give another `_version` than their writes were acknowledged with.
     pub fn estimated_versions(&mut self, index: IndexId) -> io::Result<BTreeSet<&str>> {
-        if self.findings(index)?.is_none() {
-            return Ok(BTreeSet::new());
-        }
-        let needed = self.prepare(index)?;
-        let best = self.copies[0].snapshot(index)?;
-        // A row that the best copy cannot read comes from another, with the number that it was given there.
-        let is_unreadable = |id: &&str| !Damage::catch(|| fetch(&best, id)).is_ok_and(|document| document.is_some());
-        let of_others = self.copies[1..needed].iter().flat_map(|copy| copy.estimated(index)).filter(is_unreadable);
-        Ok(self.copies[0].estimated(index).chain(of_others).collect())
+        let estimated = self.findings(index)?.into_iter().flat_map(|findings| &findings.estimated);
+        Ok(estimated.filter(|(of, _)| *of == index).map(|(_, id)| id.as_str()).collect())
     }
 
     /// `None` if every write comes out as it did.
@@ -305,8 +304,8 @@ impl Survivor {
         self.copies.iter().any(|it| it.whole_through == epoch && !it.is_outvoted && it.flaws.cause.is_none())
     }
 
-    /// Brings the copies up to date, the best for an index first, and tells how many are needed.
-    fn prepare(&mut self, index: IndexId) -> io::Result<usize> {
+    /// Brings the copies up to date, the best for an index first, and chooses among their rows.
+    fn prepare(&mut self, index: IndexId) -> io::Result<()> {
         let rank = |copy: &Copy| {
             let flaws = (copy.has_gap(index), copy.flaws.cause.is_some());
             ((copy.is_last_resort, copy.is_outvoted), Reverse(copy.whole_through), flaws, copy.number)
@@ -314,91 +313,35 @@ impl Survivor {
         // The others are needed only if the best has flaws. Replaying one may change its rank.
         self.copies.sort_by_key(rank);
         let is_sound = self.copies[0].flaws.cause.is_none();
-        let needed = |copies: &[Copy]| if is_sound { 1 } else { copies.len() };
-        (0..needed(&self.copies)).try_for_each(|place| self.replay(place))?;
+        (0..if is_sound { 1 } else { self.copies.len() }).try_for_each(|place| self.replay(place))?;
         self.copies.sort_by_key(rank);
-        if !self.borrowed.contains_key(&index) {
-            let borrowed = self.borrow(index, needed(&self.copies))?;
-            self.borrowed.insert(index, borrowed);
+        if !self.patchworks.contains_key(&index) {
+            let patchwork = if is_sound { None } else { self.piece_together(index)? };
+            self.patchworks.insert(index, patchwork);
         }
-        Ok(needed(&self.copies))
+        Ok(())
     }
 
-    /// An edit of a row that the best copy lacks has failed there. In a copy that has the row, it has given the document a
-    /// seq at which nobody would look. So those are taken from there, with all that was found out about them.
-    fn borrow(&mut self, index: IndexId, needed: usize) -> io::Result<BTreeMap<String, Option<Document>>> {
-        let mut borrowed = BTreeMap::new();
-        let unseen = self.copies[..needed].iter().flat_map(|copy| copy.findings.unsettled(index));
-        let mut unseen = BTreeSet::from_iter(unseen.cloned());
-        let (best, others) = self.copies[..needed].split_first_mut().expect("a partition has a copy");
-        let own = best.snapshot(index)?;
-        let lacks = |snapshot: &Snapshot, id: &str| Damage::catch(|| snapshot.find(id.as_bytes()).is_none()).ok();
-        unseen.retain(|id| lacks(&own, id) == Some(true));
-        for other in others.iter().filter(|other| !other.is_last_resort && !other.is_outvoted) {
-            let snapshot = other.snapshot(index)?;
-            let wanted = unseen.iter().filter(|id| !borrowed.contains_key(*id) && lacks(&snapshot, id) == Some(false));
-            let found = BTreeMap::from_iter(
-                wanted.filter_map(|id| Some((id.clone(), Damage::catch(|| fetch(&snapshot, id)).ok()?))),
-            );
-            best.findings.adopt(&other.findings, index, |id| found.contains_key(id));
-            borrowed.extend(found);
-        }
-        // A later checkpoint has the outcome of the writes before it, even in a segment that its replay has left out.
-        let is_later = |other: &&Copy| other.is_last_resort && !other.is_outvoted && other.epoch() >= best.epoch();
-        let mut later = Vec::from_iter(others.iter().filter(is_later));
-        later.sort_by_key(|other| Reverse(other.epoch()));
-        for other in later {
-            unseen.retain(|id| !borrowed.contains_key(id));
-            let found = other.search(index, &unseen, |snapshot, seq| fetch_one(snapshot, Wanted::Seq(seq)))?;
-            let is_done = |it: &SetAside| it.index == index && it.epoch <= other.epoch() && found.contains_key(&it.id);
-            best.findings.set_aside.retain(|write| !is_done(write));
-            borrowed.extend(found.into_iter().map(|(id, document)| (id, Some(document))));
-        }
-        Ok(borrowed)
-    }
-
-    /// Some documents from a version on, and whether they are certain to lack nothing.
-    fn page(&mut self, index: IndexId, from: Seq) -> io::Result<(Page, bool)> {
-        let needed = self.prepare(index)?;
-        let (mut page, is_whole) = self.page_by_seq(index, from, needed)?;
-        let borrowed = &self.borrowed[&index];
-        page.documents.retain(|document| !borrowed.contains_key(&document.id));
-        if page.next.is_none() {
-            page.documents.extend(borrowed.values().flatten().cloned());
-        }
-        Ok((page, is_whole))
-    }
-
-    fn page_by_seq(&self, index: IndexId, from: Seq, needed: usize) -> io::Result<(Page, bool)> {
-        let mut seqs = from..Seq::MAX;
-        let best = self.copies[0].snapshot(index)?;
-        // The first that can read some seqs has the last word on them. So one that may never have had their rows comes last.
-        let mut copies = Vec::from_iter(&self.copies[..needed]);
-        copies[1..].sort_by_key(|copy| {
-            let whole_through =
-                self.copies.iter().filter(|it| it.number == copy.number).map(|it| it.whole_through).max();
-            (copy.is_outvoted, Reverse(whole_through), copy.is_last_resort.then(|| Reverse(copy.epoch())))
-        });
-        for (place, copy) in copies.into_iter().enumerate() {
-            let snapshot = copy.snapshot(index)?;
-            let mut page = match copy.read(index, &snapshot, seqs.clone(), |_, _| true) {
-                Ok(page) => page,
-                Err(unreadable) => {
-                    seqs = unreadable;
-                    continue;
-                }
+    /// A document that is taken from another copy brings along all that was found out about it there.
+    fn piece_together(&mut self, index: IndexId) -> io::Result<Option<Patchwork>> {
+        let pieces = self.copies.iter().map(|copy| copy.piece(index)).collect::<io::Result<Vec<_>>>()?;
+        let mentioned = BTreeSet::from_iter(self.copies.iter().flat_map(|copy| copy.findings.mentioned(index)));
+        let mut taken = vec![BTreeSet::new(); pieces.len()];
+        let note = |id: String, place: usize| {
+            // What came of a rescued row is known to the replay that was given it.
+            let has_rescued = |copy: &Copy| {
+                copy.number == self.copies[place].number
+                    && copy.findings.rescued.get(&index).is_some_and(|ids| ids.contains(&id))
             };
-            if place > 0 {
-                // A copy that lacks some records may still have a version which the best has replaced.
-                let is_replaced =
-                    |id: &str| Damage::catch(|| best.find(id.as_bytes()).is_some_and(|row| !seqs.contains(&row.seq())));
-                page.documents.retain(|document| !is_replaced(&document.id).unwrap_or(false));
-            }
-            // Edits of rows that were missing cannot have been replayed truly.
-            let is_exact = |copy: &Copy| copy.whole_through >= self.epoch() && !copy.is_outvoted;
-            return Ok((page, place == 0 || is_exact(copy) && !self.copies[0].has_gap(index)));
+            let place = self.copies.iter().position(has_rescued).unwrap_or(place);
+            taken[place].extend(mentioned.contains(&id).then_some(id));
+        };
+        let patchwork = Patchwork::of(index, &pieces, note);
+        let (best, others) = self.copies.split_first_mut().expect("a partition has a copy");
+        for (other, ids) in others.iter().zip(&taken[1..]) {
+            best.findings.adopt(&other.findings, other.replica.store.applied().0, index, ids);
         }
-        Ok((Page { documents: Vec::new(), next: Some(seqs.end).filter(|&end| end < Seq::MAX) }, false))
+        Ok(patchwork)
     }
 
     fn replay(&mut self, place: usize) -> io::Result<()> {
@@ -440,6 +383,7 @@ impl Copy {
             host: host.clone(),
             dir: dir.clone(),
             whole_through: store.checkpoint(),
+            time: store.applied().1,
             replica: Arc::new(Replica::of(host, store, Wal::unused(dir.clone()), Lineage::default(), origin)),
             flaws,
             is_outvoted: false,
@@ -450,53 +394,40 @@ impl Copy {
         })
     }
 
-    fn estimated(&self, index: IndexId) -> impl Iterator<Item = &str> {
-        self.findings.estimated.iter().filter(move |(of, _)| *of == index).map(|(_, id)| id.as_str())
-    }
-
     fn has_gap(&self, index: IndexId) -> bool {
         self.flaws.gaps.iter().any(|&(of, _)| of == index)
     }
 
-    /// That of its checkpoint.
-    fn epoch(&self) -> Epoch {
-        self.replica.store.checkpoint()
+    fn piece(&self, index: IndexId) -> io::Result<Piece<'_>> {
+        let snapshot = self.snapshot(index)?;
+        let gaps = self.flaws.gaps.iter().filter(|&&(of, _)| of == index).map(|&(_, gap)| {
+            let parts = snapshot.parts().map(|part| part.seqs()).filter(|part| !part.is_empty());
+            gap..parts.map(|part| part.start).find(|&start| start >= gap).unwrap_or(Seq::MAX)
+        });
+        Ok(Piece {
+            gaps: gaps.collect(),
+            snapshot,
+            checkpoint: (self.replica.store.checkpoint(), self.time),
+            whole_through: self.whole_through,
+            is_outvoted: self.is_outvoted,
+            findings: &self.findings,
+        })
     }
 
-    /// Takes the rows that its last replay has sought from the segments that it leaves out.
+    /// Takes the rows that its last replay has sought from the segments that it leaves out. It reads through them, since the
+    /// terms that lead to them may be what is damaged.
     fn rescue_from(&self, as_it_was: &Copy) -> io::Result<Uncertainty> {
         let (mut uncertainty, now) = (Uncertainty::default(), self.replica.store.applied().1);
         for (&index, ids) in &self.findings.sought {
-            let own = self.snapshot(index)?;
-            let version = |snapshot: &Snapshot, seq| {
-                let row = snapshot.row(seq).filter(|_| own.row(seq).is_none())?;
-                documents::Stored::of(row).version(now, &mut Vec::new()).map(|version| version.owned())
-            };
-            uncertainty.rescued.insert(index, as_it_was.search(index, ids, version)?);
+            let (own, rescued) = (self.snapshot(index)?, uncertainty.rescued.entry(index).or_default());
+            read_rows(&as_it_was.snapshot(index)?, |id, row| {
+                if ids.contains(&id) && own.row(row.seq()).is_none() {
+                    rescued.extend(documents::Stored::of(row).version(now, &mut Vec::new()).map(|it| (id, it.owned())));
+                }
+            });
+            uncertainty.findings.rescued.insert(index, rescued.keys().cloned().collect());
         }
         Ok(uncertainty)
-    }
-
-    /// Finds documents by reading every row that it can, since the terms that lead to them may be damaged.
-    fn search<T>(
-        &self,
-        index: IndexId,
-        ids: &BTreeSet<String>,
-        take: impl Fn(&Snapshot, Seq) -> Option<T>,
-    ) -> io::Result<BTreeMap<String, T>> {
-        let (snapshot, found) = (self.snapshot(index)?, RefCell::new(BTreeMap::new()));
-        let note = |id: &str, seq| {
-            let taken = ids.get(id).and_then(|id| Some((id.clone(), take(&snapshot, seq)?)));
-            found.borrow_mut().extend(taken);
-            true
-        };
-        let mut from = (!ids.is_empty()).then_some(0);
-        while let Some(seq) = from.filter(|&seq| seq < Seq::MAX) {
-            from = self
-                .read(index, &snapshot, seq..Seq::MAX, note)
-                .map_or_else(|unread| Some(unread.end), |page| page.next);
-        }
-        Ok(found.take())
     }
 
     /// Applies all the records that follow its checkpoint. Where one is missing, that epoch changes nothing.
@@ -542,36 +473,15 @@ impl Copy {
         self.replica.store.snapshot(index, self.replica.store.applied().0).map_err(io::Error::other)
     }
 
-    /// The first documents among some seqs, or else the first of those seqs, which it cannot read.
-    fn read(
-        &self,
-        index: IndexId,
-        snapshot: &Snapshot,
-        seqs: Range<Seq>,
-        is_wanted: impl Fn(&str, Seq) -> bool,
-    ) -> Result<Page, Range<Seq>> {
-        let mut end = seqs.end;
-        for &(_, gap) in self.flaws.gaps.iter().filter(|&&(of, _)| of == index) {
-            let parts = snapshot.parts().map(|part| part.seqs()).filter(|part| !part.is_empty());
-            let gap_end = parts.map(|part| part.start).find(|&start| start >= gap).unwrap_or(Seq::MAX);
-            if (gap..gap_end).contains(&seqs.start) {
-                return Err(seqs.start..gap_end.min(seqs.end));
-            }
-            end = if gap > seqs.start { end.min(gap) } else { end };
-        }
+    /// The first documents from a seq on, of an index that it can read throughout.
+    fn scan(&self, index: IndexId, from: Seq) -> io::Result<Page> {
+        let snapshot = self.snapshot(index)?;
         // A lost record may have killed a row that was transferred, whose successor has come since.
         let is_newest = |id: &str, seq| {
             let newest = || snapshot.find(id.as_bytes()).map(|row| row.seq());
             !self.lacks_records || Damage::catch(newest).ok().flatten().is_none_or(|newest| newest == seq)
         };
-        let is_wanted = |id: &str, seq| is_newest(id, seq) && is_wanted(id, seq);
-        loop {
-            match Damage::catch(|| documents::scan_where(snapshot, seqs.start..end, PAGE_BYTES, is_wanted)) {
-                Ok(page) => return Ok(Page { next: page.next.or((end < Seq::MAX).then_some(end)), ..page }),
-                Err(_) if end - seqs.start == 1 => return Err(seqs.start..end),
-                Err(_) => end = seqs.start + (end - seqs.start).div_ceil(NARROWING),
-            }
-        }
+        Ok(Damage::catch(|| documents::scan_where(&snapshot, from..Seq::MAX, PAGE_BYTES, is_newest))?)
     }
 }
 
@@ -586,12 +496,8 @@ fn without_deleted_indexes(bytes: &Bytes) -> io::Result<Bytes> {
     Ok(if spared > 0 { encode(&record) } else { bytes.clone() })
 }
 
-fn fetch(snapshot: &Snapshot, id: &str) -> Option<Document> {
-    fetch_one(snapshot, Wanted::Id(id.into()))
-}
-
-fn fetch_one(snapshot: &Snapshot, wanted: Wanted) -> Option<Document> {
-    documents::fetch(snapshot, &[wanted], &SourceFilter::All, None).remove(0)
+fn fetch(snapshot: &Snapshot, seq: Seq) -> Option<Document> {
+    documents::fetch(snapshot, &[Wanted::Seq(seq)], &SourceFilter::All, None).remove(0)
 }
 
 /// Finds out what came of a record's writes, unless they are sure to come out the same again.

@@ -61,29 +61,32 @@ pub(super) struct Findings {
     pub set_aside: Vec<SetAside>,
     /// By document, what would undo each of its doubtful writes since the last certain one, oldest first.
     pub doubtful: BTreeMap<IndexId, BTreeMap<String, Vec<SetAside>>>,
-    /// The documents for which a write found no row. Another copy may have had one.
-    pub unseen: BTreeSet<(IndexId, String)>,
-    /// Those too for which it needed a row only for its number.
+    /// The documents for which a write found no living row. A segment that was left out may have one.
     pub sought: BTreeMap<IndexId, BTreeSet<String>>,
+    /// Those whose rows it was given from such a segment.
+    pub rescued: BTreeMap<IndexId, BTreeSet<String>>,
     /// The documents whose last version may have been acknowledged with [another number](super::numbering).
     pub estimated: BTreeSet<(IndexId, String)>,
 }
 
 impl Findings {
-    /// The documents that another replay may have brought further.
-    pub fn unsettled(&self, index: IndexId) -> impl Iterator<Item = &String> {
-        let set_aside = self.set_aside.iter().map(|write| (write.index, &write.id));
-        self.unseen.iter().map(|(of, id)| (*of, id)).chain(set_aside).filter(move |it| it.0 == index).map(|it| it.1)
+    /// The documents of which it has something to tell the operator.
+    pub fn mentioned(&self, index: IndexId) -> impl Iterator<Item = &String> {
+        let set_aside = self.set_aside.iter().filter(move |write| write.index == index).map(|write| &write.id);
+        let estimated = self.estimated.iter().filter(move |(of, _)| *of == index).map(|(_, id)| id);
+        set_aside.chain(estimated).chain(self.doubtful.get(&index).into_iter().flat_map(BTreeMap::keys))
     }
 
-    /// Takes another replay's word on some documents.
-    pub fn adopt(&mut self, other: &Findings, index: IndexId, is_adopted: impl Fn(&str) -> bool) {
-        let concerns = |write: &SetAside| write.index == index && is_adopted(&write.id);
+    /// Takes the word of another copy on some documents, as far as the epoch that it has reached.
+    pub fn adopt(&mut self, other: &Findings, reached: Epoch, index: IndexId, ids: &BTreeSet<String>) {
+        let concerns = |write: &SetAside| write.index == index && write.epoch <= reached && ids.contains(&write.id);
         self.set_aside.retain(|write| !concerns(write));
         self.set_aside.extend(other.set_aside.iter().filter(|write| concerns(write)).cloned());
-        let doubtful = other.doubtful.get(&index).into_iter().flatten().filter(|(id, _)| is_adopted(id));
-        self.doubtful.entry(index).or_default().extend(doubtful.map(|(id, undoings)| (id.clone(), undoings.clone())));
-        let is_taken = |(of, id): &(IndexId, String)| *of == index && is_adopted(id);
+        let doubtful = self.doubtful.entry(index).or_default();
+        doubtful.retain(|id, _| !ids.contains(id));
+        let theirs = other.doubtful.get(&index).into_iter().flatten().filter(|(id, _)| ids.contains(*id));
+        doubtful.extend(theirs.map(|(id, undoings)| (id.clone(), undoings.clone())));
+        let is_taken = |(of, id): &(IndexId, String)| *of == index && ids.contains(id);
         self.estimated.retain(|document| !is_taken(document));
         self.estimated.extend(other.estimated.iter().filter(|document| is_taken(document)).cloned());
     }
@@ -145,9 +148,6 @@ impl Uncertainty {
         }
         let Some(fate) = self.fate(item).filter(|_| !self.is_borne_out(item)) else { return Ok(()) };
         let is_incomplete = self.is_incomplete(item.index);
-        if is_incomplete && old.is_none() && !matches!(item.action, Action::Index(_) | Action::Delete) {
-            self.findings.unseen.insert((item.index, item.id.into()));
-        }
         let extras = item.extras.as_deref();
         let routing = extras.and_then(|extras| extras.routing.as_ref()).map(String::as_bytes);
         let live = old.filter(|old| old.source.is_some());
