@@ -35,9 +35,9 @@ without the check of S3's answers, and with `saved_time_in_millis` for the field
 | `definitions-of-the-segments-end` | 0 |
 | `answers-of-s3-unchecked` | 4 |
 | `objects-not-looked-for` | 8 |
-| `retention-takes-any-cluster` | None of 40 |
+| `retention-takes-any-cluster` | 0 |
 
-The last one is missed because the simulation judges only what is listed, and not how far back that reaches. `the_retention_spares_the_backup_of_another_cluster_and_the_snapshots_of_clients` is the test of that bug.
+The simulation of all faults missed the last one in 40 seeds, since it judges only what is listed, and not how far back that reaches. So the hunt also runs `crates/jobs/tests/snapshots/retention.rs`, whose neighbour with a short retention finds it.
 
 Seed 1222 once failed, among 15 of 373, and its output was not kept. It passes on `dd2593c4`, which says little, since any change shifts a seed's course. Its cause is not known.
 

@@ -4,6 +4,7 @@ mod chaos;
 mod global_state;
 mod history;
 mod pins;
+mod retention;
 mod stops;
 mod stores;
 mod sweeps;

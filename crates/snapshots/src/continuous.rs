@@ -7,6 +7,7 @@
 use crate::coverage::Coverage;
 use crate::endpoints::{call, running_tasks, segment};
 use crate::format::*;
+use crate::inventory::until_hollow;
 use crate::repository::{Repository, names_in};
 use crate::segments::{self, End, Last, Outcome};
 use crate::store::Store;
@@ -17,6 +18,8 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Followed, JobEffect, JobInfo, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::Epoch;
+use epochal_platform::Task;
+use futures::channel::oneshot;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +45,16 @@ pub struct Continuous {
     next_turn: Instant,
     next_release: Instant,
     next_check: Instant,
+    watch: Option<Watch>,
+    /// Its base has lost an object, which the older snapshots may have shared.
+    needs_new_base: bool,
+}
+
+/// Looks for the objects of the stream's base. In a large store that takes too long for the log to wait.
+struct Watch {
+    base: String,
+    is_hollow: oneshot::Receiver<()>,
+    _task: Task,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -89,6 +102,8 @@ impl Job for Continuous {
             next_turn,
             next_release,
             next_check,
+            watch: None,
+            needs_new_base: false,
         })
     }
 
@@ -271,6 +286,20 @@ impl Continuous {
         has_waited
     }
 
+    /// Whether a base has been found to lack an object. It is watched from the first call on.
+    fn is_hollow(&mut self, store: &Store, base: &str) -> bool {
+        self.watch.take_if(|watch| watch.base != base);
+        let watch = self.watch.get_or_insert_with(|| {
+            let ((found, is_hollow), store, name) = (oneshot::channel(), store.clone(), base.to_owned());
+            let look = async move {
+                until_hollow(&store, &name).await;
+                _ = found.send(());
+            };
+            Watch { base: base.into(), is_hollow, _task: self.snapshots.gateway.host().spawn(look) }
+        });
+        watch.is_hollow.try_recv() != Ok(None)
+    }
+
     async fn see_to_snapshots(
         &mut self,
         step: &Step,
@@ -281,7 +310,15 @@ impl Continuous {
         let path = format!("/_snapshot/{}", segment(&repository.name));
         let interval = repository.interval.as_millis().try_into().unwrap_or(Time::MAX);
         progress.next_snapshot = progress.next_snapshot.min(store.now().saturating_add(interval));
-        if progress.awaited.is_none() && Instant::now() >= self.next_check {
+        if progress.awaited.is_none()
+            && let Some(name) = progress.base.take_if(|base| self.is_hollow(store, base))
+        {
+            (self.needs_new_base, progress.next_snapshot) = (true, 0);
+            return Err(Failure::illegal(format!(
+                "the snapshot [{name}] has lost an object, and another will be taken"
+            )));
+        }
+        if progress.awaited.is_none() && !self.needs_new_base && Instant::now() >= self.next_check {
             self.next_check = Instant::now() + BETWEEN_CHECKS;
             match progress.check_base(store).await {
                 // The log tells of a store that is failing, and stops doing so once that is over.
@@ -302,7 +339,7 @@ impl Continuous {
             progress.awaited = None;
             let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
             progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.saturating_add(interval);
-            (progress.base, progress.snapshot_error) = (Some(name), None);
+            (progress.base, progress.snapshot_error, self.needs_new_base) = (Some(name), None, false);
             if !tasks.contains_key(&delete::description(&repository.name, None)) {
                 let path = format!("{path}/_cleanup?wait_for_completion=false");
                 call(step.request(), &self.snapshots, "POST", &path, &json!({})).await?;

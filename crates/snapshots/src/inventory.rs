@@ -9,9 +9,14 @@ use crate::store::{AT_ONCE, File, Store, is_damage};
 use epochal_dsl::failure::{Failure, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 /// Snapshots from before there were tallies are read through only if they have at most so many lists between them.
 const MAX_UNTALLIED_LISTS: usize = 4000;
+/// A snapshot that is watched is looked at no more often, and for no greater share of the time.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
+const PAUSES_FOR_A_LOOK: u32 = 100;
 
 /// What a listing has shown. There may be millions of files, so it keeps only the [`fingerprint`] of each path.
 #[derive(Default)]
@@ -78,6 +83,22 @@ pub async fn find_hollow(store: &Store, manifests: &[Manifest]) -> Result<Hollow
         }
     }
     Ok(hollow)
+}
+
+/// Ends only once a snapshot is found to lack an object.
+pub async fn until_hollow(store: &Store, name: &str) {
+    let mut pause = BETWEEN_LOOKS;
+    loop {
+        sleep(pause).await;
+        let began = Instant::now();
+        // Whoever else uses the store tells of its failures.
+        let Ok(Some(manifest)) = store.manifest(name).await else { continue };
+        let Ok(hollow) = find_hollow(store, &[manifest]).await else { continue };
+        if !hollow.is_empty() {
+            return;
+        }
+        pause = BETWEEN_LOOKS.max(PAUSES_FOR_A_LOOK * began.elapsed());
+    }
 }
 
 /// Those of snapshots' objects. Each is listed when it is first needed.

@@ -3,6 +3,7 @@
 use crate::coverage::Coverage;
 use crate::endpoints::running_tasks;
 use crate::format::*;
+use crate::inventory::find_hollow;
 use crate::repository::Repository;
 use crate::roots::Roots;
 use crate::store::Store;
@@ -27,7 +28,9 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     let is_own = |head: &Head| head.cluster == cluster && head.is_automatic();
     manifests.retain(|it| is_own(&it.head));
     let coverages = Coverage::all(store, &manifests).await?;
+    let hollow = find_hollow(store, &manifests).await?;
     let bases = coverages.iter().flat_map(|it| &it.bases).map(|it| &it.head);
+    let bases = bases.filter(|it| !hollow.contains_key(&it.uuid));
     let Some(kept) = bases.filter(|it| it.started <= cutoff).max_by_key(|it| it.started) else {
         return Ok(());
     };
