@@ -23,7 +23,8 @@ pub mod warnings;
 mod write;
 
 pub use manage::backup::{
-    SETTINGS_LEFT_BEHIND, definition as backup_definition, render_page as backup_page, templates as backup_templates,
+    LATE_INDEX_OPTIONS, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, definition as backup_definition,
+    render_page as backup_page, templates as backup_templates,
 };
 pub use manage::definition::check as check_definition;
 pub use manage::scripts::for_backup as backup_scripts;

@@ -78,10 +78,13 @@ impl Job {
                 let _ = renewer.ask::<Value>("POST", FILLS, &renewal);
             }
         });
-        work(gateways, &mut job).inspect_err(|_| {
-            // If this fails, the lease runs out to the same effect.
-            let _ = gateways.present().send::<Value>("POST", FILLS, &job.action("abandon"));
-        })
+        work(gateways, &mut job).inspect_err(|_| job.abandon(gateways))
+    }
+
+    /// Leaves unfinished all that it has not finished.
+    pub fn abandon(&self, gateways: &mut Gateways) {
+        // If this fails, the lease runs out to the same effect.
+        let _ = gateways.present().send::<Value>("POST", FILLS, &self.action("abandon"));
     }
 
     /// Makes an index that no template adds to, under a name that was free a moment ago, and reserves its aliases.

@@ -4,8 +4,9 @@
 //! that up in the very epoch of each change. So the command cannot touch an index that has since taken the name, and a
 //! new token fences off every request that was sent with the old one, however long it is held up on its way.
 
-use crate::Alias;
+use crate::{Alias, IndexId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ impl Fill {
     /// A deletion that is made during a fill is kept for so long, so that the fill cannot bring its document back.
     pub const DELETIONS_KEPT: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 }
+
+/// The names of the aliases that fills reserve, by index.
+pub type Reservations = BTreeMap<IndexId, Vec<String>>;
 
 /// What clients may do to an index that is being filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

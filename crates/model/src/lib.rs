@@ -60,7 +60,7 @@ pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, Word
 pub use conversion::Conversion;
 pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
-pub use fill::{Fill, FillChange, FillPhase, FillToken};
+pub use fill::{Fill, FillChange, FillPhase, FillToken, Reservations};
 pub use functions::{
     BoostMode, Curve, Decay, DistanceMode, Feature, Function, FunctionScore, Modifier, Origin, Rise, ScoreMode,
     ValueFactor, WeightedFunction,

@@ -290,9 +290,9 @@ pub struct Definition {
 
 impl Definitions {
     pub fn read(reader: &Reader, indexes: &[Arc<Index>], copies: usize, has_global_state: bool) -> Definitions {
-        let unfinished = reader.unfinished();
+        let (unfinished, reserved) = (reader.unfinished(), reader.reservations());
         let define = |index: &Arc<Index>| {
-            let body = backup_definition(index, reader.aliases(), copies).to_string();
+            let body = backup_definition(index, reader.aliases(), &reserved, copies).to_string();
             let (is_unfinished, is_hidden) = (unfinished.contains(&index.id), reader.is_hidden(index));
             (
                 index.name.clone(),

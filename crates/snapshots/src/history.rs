@@ -1,12 +1,13 @@
 //! Gives each epoch of a segment its own definitions. A segment has those of its end, and what each epoch has replaced.
 
 use crate::format::{Definition, Definitions, Former, Object, Replaced, SavedTemplate, lines};
+use crate::mappings::reserved_aliases;
 use crate::store::Store;
 use epochal_api::{backup_definition, backup_scripts, backup_templates};
 use epochal_dsl::failure::Result;
 use epochal_gateway::{FormerIndex, Reader, Revision};
 use epochal_json::Raw;
-use epochal_model::{Epoch, Index, IndexId, TemplateKind};
+use epochal_model::{Epoch, Index, IndexId, Reservations, TemplateKind};
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,10 +71,20 @@ impl Replacements {
         self.revisions.is_empty()
     }
 
-    pub async fn save(&self, store: &Store, folder: &str, copies: usize) -> Result<Vec<Object>> {
+    pub fn has_unfinished_index(&self) -> bool {
+        self.revisions.iter().flat_map(|it| &it.indexes).flat_map(|(_, former)| former).any(|it| it.is_unfinished)
+    }
+
+    pub async fn save(
+        &self,
+        store: &Store,
+        folder: &str,
+        reserved: &Reservations,
+        copies: usize,
+    ) -> Result<Vec<Object>> {
         let (mut objects, mut text) = (Vec::new(), Vec::new());
         for (place, revision) in self.revisions.iter().enumerate() {
-            for former in print(revision, Epoch(revision.epoch.0 - 1), copies) {
+            for former in print(revision, Epoch(revision.epoch.0 - 1), reserved, copies) {
                 serde_json::to_writer(&mut text, &Replaced(revision.epoch, former)).expect("it serializes");
                 text.push(b'\n');
             }
@@ -87,12 +98,14 @@ impl Replacements {
 }
 
 /// What a revision has replaced, with the fields that the mappings had at an epoch before it.
-fn print(revision: &Revision, epoch: Epoch, copies: usize) -> Vec<Former> {
+fn print(revision: &Revision, epoch: Epoch, reserved: &Reservations, copies: usize) -> Vec<Former> {
     let define = |FormerIndex { mut index, aliases, is_unfinished, is_hidden }| {
         if let Some(extent) = index.schema.extent_at(epoch) {
             Arc::make_mut(&mut index).schema.truncate(extent);
         }
-        let body = backup_definition(&index, aliases.iter().map(|alias| (alias, index.id)), copies).to_string();
+        let reserved = if is_unfinished { reserved } else { &Reservations::new() };
+        let body =
+            backup_definition(&index, aliases.iter().map(|alias| (alias, index.id)), reserved, copies).to_string();
         (
             index.name.clone(),
             Definition { id: index.id, body, is_unfinished, is_hidden, write_blocks: index.schema.write_blocks() },
@@ -123,10 +136,17 @@ impl Definitions {
         parse().map_err(|error| store.damaged(object, error))
     }
 
+    pub fn reservations(&self) -> Reservations {
+        let unfinished = self.indexes.values().filter(|it| it.is_unfinished);
+        let all = unfinished.filter_map(|it| Some((it.id, Vec::from_iter(reserved_aliases(&it.json().ok()?)))));
+        all.filter(|(_, names)| !names.is_empty()).collect()
+    }
+
     /// Takes back what a reader knew of the epochs after its own.
     pub fn rewind_to(&mut self, epoch: Epoch, revisions: &[Arc<Revision>], copies: usize) -> serde_json::Result<()> {
         let later = revisions.iter().rev().take_while(|it| it.epoch > epoch);
-        later.flat_map(|it| print(it, epoch, copies)).try_for_each(|former| self.put_back(former))
+        let reserved = self.reservations();
+        later.flat_map(|it| print(it, epoch, &reserved, copies)).try_for_each(|former| self.put_back(former))
     }
 
     /// Those of an epoch, given those of its segment's end and what that segment has replaced.

@@ -1,8 +1,9 @@
-//! The mappings and the limits that an index goes through while it is filled.
+//! The mappings, the limits and the aliases that an index goes through while it is filled.
 
-use epochal_api::{SETTINGS_LEFT_BEHIND, flatten_settings};
+use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, flatten_settings};
 use epochal_model::{FillPhase, Schema};
 use serde_json::{Map, Value as Json, json};
+use std::collections::BTreeSet;
 
 /// An address or a `search_as_you_type` has multi-fields that no mapping shows.
 const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
@@ -64,6 +65,40 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
 }
 
 const CHILDREN: [&str; 2] = ["properties", "fields"];
+
+/// A mapping without the `index_options` that the fields of a saved definition got later. A field that is made with them
+/// counts its lengths otherwise, so they are added only once all fields are there.
+pub fn without_late_options(mut mapping: Json, definition: &Json) -> Json {
+    fn strip(parent: &mut Json, prefix: &str, late: &BTreeSet<&str>) {
+        for key in CHILDREN {
+            for (name, child) in parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flatten() {
+                let name = format!("{prefix}{name}");
+                if let Some(field) = child.as_object_mut().filter(|_| late.contains(&*name)) {
+                    field.remove("index_options");
+                }
+                strip(child, &(name + "."), late);
+            }
+        }
+    }
+    strip(&mut mapping, "", &names(&definition[LATE_INDEX_OPTIONS]).collect());
+    mapping
+}
+
+/// The aliases for the fill of a saved index. If it was unfinished and reserved some, those are its fill's, which must then be
+/// abandoned and not finished. The second are then the aliases that it had, which it must be given before.
+pub fn saved_aliases(definition: &Json) -> (Map<String, Json>, Option<Map<String, Json>>) {
+    let given = definition["aliases"].as_object().cloned().unwrap_or_default();
+    let reserved = Map::from_iter(reserved_aliases(definition).map(|name| (name, json!({}))));
+    if reserved.is_empty() { (given, None) } else { (reserved, Some(given)) }
+}
+
+pub fn reserved_aliases(definition: &Json) -> impl Iterator<Item = String> {
+    names(&definition[RESERVED_ALIASES]).map(String::from)
+}
+
+fn names(list: &Json) -> impl Iterator<Item = &str> {
+    list.as_array().into_iter().flatten().filter_map(Json::as_str)
+}
 
 /// The parameters of a field that can change, or that a mapping states only where they differ from the index's defaults.
 const UNSETTLED: [&str; 8] = [

@@ -181,7 +181,14 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let are_unchanged = known.is_some() || previous.as_ref().is_some_and(|it| it.definitions == definitions);
     let is_exact = !lacks_changes && (survey.replacements.is_some() || are_unchanged && survey.realiased.is_empty());
     let replaced = match &survey.replacements {
-        Some(replacements) if is_exact => replacements.save(store, &folder, step.gateway().copies()).await?,
+        Some(replacements) if is_exact => {
+            let mut reserved = survey.definitions.reservations();
+            // The coordinator's history does not say what a fill had reserved that has ended since.
+            if let Some((_, earlier)) = end.definitions.as_ref().filter(|_| replacements.has_unfinished_index()) {
+                reserved.extend(Definitions::load(store, earlier).await.iter().flat_map(Definitions::reservations));
+            }
+            replacements.save(store, &folder, &reserved, step.gateway().copies()).await?
+        }
         _ => Vec::new(),
     };
 

@@ -10,8 +10,8 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{PinUse, Reader};
 use epochal_model::{
-    Alias, AnalysisRules, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind,
-    UnknownFields,
+    Alias, AnalysisRules, Document, Epoch, Error, ErrorKind, Field, FieldOption, Index, IndexId, IndexTemplate,
+    Reservations, Schema, Seq, TemplateKind, UnknownFields,
 };
 use epochal_platform::in_proportion_to;
 use serde_json::{Map, Value as Json, json};
@@ -23,6 +23,11 @@ const STANDSTILL_PREFIX: &str = "at-";
 /// They describe the cluster that was backed up, and a request that makes an index may not name them all.
 pub const SETTINGS_LEFT_BEHIND: [&str; 6] =
     ["blocks", "creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
+
+/// In a saved definition, these list the names that its fill reserves, and the fields that were given their `index_options`
+/// after they were made. Few have either, and earlier releases pass over both.
+pub const RESERVED_ALIASES: &str = "reserved_aliases";
+pub const LATE_INDEX_OPTIONS: &str = "late_index_options";
 
 /// What a backup's id stands for.
 #[derive(Clone, Copy)]
@@ -79,9 +84,9 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
     let describe_all = async |reader: &Reader| {
         source.check(reader)?;
         let mut all = Map::new();
-        let unfinished = reader.unfinished();
+        let (unfinished, reserved) = (reader.unfinished(), reader.reservations());
         for index in reader.indexes().into_iter().filter(|index| !reader.is_hidden(index)) {
-            let definition = definition(&index, reader.aliases(), copies);
+            let definition = definition(&index, reader.aliases(), &reserved, copies);
             let documents = search::count_documents(reader, index.clone()).await?;
             let mut saved = json!({"definition": definition, "documents": documents});
             if unfinished.contains(&index.id) {
@@ -120,7 +125,30 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
 }
 
 /// An index as a backup's manifest describes it, given the aliases of all indexes.
-pub fn definition<'a>(index: &Index, aliases: impl Iterator<Item = (&'a Alias, IndexId)>, copies: usize) -> Json {
+pub fn definition<'a>(
+    index: &Index,
+    aliases: impl Iterator<Item = (&'a Alias, IndexId)>,
+    reserved: &Reservations,
+    copies: usize,
+) -> Json {
+    let mut definition = request_for(index, aliases, copies);
+    if let Some(names) = reserved.get(&index.id) {
+        definition[RESERVED_ALIASES] = json!(names);
+    }
+    let is_late = |it: &&Field| it.has(&FieldOption::NoFrequencies) && !it.has(&FieldOption::CountsDistinctWords);
+    let late = Vec::from_iter(index.schema.fields.iter().filter(is_late).map(|field| &field.name));
+    if !late.is_empty() {
+        definition[LATE_INDEX_OPTIONS] = json!(late);
+    }
+    definition
+}
+
+/// The body of a request that makes such an index.
+pub(super) fn request_for<'a>(
+    index: &Index,
+    aliases: impl Iterator<Item = (&'a Alias, IndexId)>,
+    copies: usize,
+) -> Json {
     let own = aliases.filter(|&(alias, id)| id == index.id && !Alias::is_of_a_restore(&alias.name));
     let own = Vec::from_iter(own.map(|(alias, _)| alias));
     let mut definition = indexes::description(&own, index, copies, Part::All);

@@ -137,7 +137,7 @@ pub async fn is_still_like(
 }
 
 async fn define_like(request: &Request<'_>, differences: Option<Json>, original: Arc<Index>) -> Result<Definition> {
-    let like = crate::backup_definition(&original, std::iter::empty(), request.gateway.copies());
+    let like = super::backup::request_for(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     like.settings.remove(settings::ANALYSIS_RULES);

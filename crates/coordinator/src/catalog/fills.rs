@@ -2,7 +2,7 @@
 
 use super::names::LATEST;
 use super::{Catalog, Entry, Target};
-use epochal_model::{Epoch, Error, ErrorKind, Fill, FillPhase, FillToken, Filling, Index, IndexId};
+use epochal_model::{Epoch, Error, ErrorKind, Fill, FillPhase, FillToken, Filling, Index, IndexId, Reservations};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,6 +88,12 @@ impl Catalog {
     pub fn reserving(&self, name: &str) -> impl Iterator<Item = &Index> {
         let fills = self.fills_at(LATEST).filter(move |(fill, _)| fill.aliases.iter().any(|alias| alias.name == name));
         fills.map(|(_, index)| index)
+    }
+
+    /// The names that fills reserve, for each index that has any. A fill that has ended since has forgotten its own.
+    pub fn reservations_at(&self, epoch: Epoch) -> Reservations {
+        let fills = self.fills_at(epoch).filter(|(fill, _)| !fill.aliases.is_empty());
+        fills.map(|(fill, index)| (index.id, fill.aliases.iter().map(|alias| alias.name.clone()).collect())).collect()
     }
 
     /// Refuses a name that a fill has reserved for an alias, with an error of this kind.

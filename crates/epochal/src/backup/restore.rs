@@ -8,8 +8,11 @@ use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_api::shared::SAVED_RULES_HEADER;
+use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES};
 use epochal_model::{FillPhase, Pattern};
-use epochal_snapshots::{is_saved_template, last_settings, restore_rules, suspend_limits, suspend_rules};
+use epochal_snapshots::{
+    is_saved_template, last_settings, restore_rules, saved_aliases, suspend_limits, suspend_rules, without_late_options,
+};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -88,6 +91,7 @@ fn choose(manifest: &mut Manifest, Choice { index, new_name }: &Choice) -> Resul
         let only = chosen.pop_first().filter(|_| chosen.is_empty());
         let (_, mut index) = only.context("--as needs an --index that names only one")?;
         index.definition["aliases"] = json!({});
+        index.definition[RESERVED_ALIASES] = json!([]);
         chosen.insert(new_name.clone(), index);
     }
     (manifest.indexes, manifest.templates, manifest.scripts) = (chosen, Vec::new(), BTreeMap::new());
@@ -123,7 +127,8 @@ fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()
 
 /// A restore never mixes with what is there.
 fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
-    let aliases = manifest.indexes.values().flat_map(|index| aliases(index).map(|(name, _)| name));
+    let aliases = Vec::from_iter(manifest.indexes.values().map(|index| saved_aliases(&index.definition)));
+    let aliases = aliases.iter().flat_map(|(of_fill, given)| given.iter().chain([of_fill])).flat_map(|it| it.keys());
     for name in manifest.indexes.keys().chain(aliases) {
         ensure!(
             !gateways.has_index(name)?,
@@ -204,6 +209,13 @@ fn restore(
             }
             arrived += loader.loaded() + loader.superseded();
         }
+        if definition.get(LATE_INDEX_OPTIONS).is_some() {
+            let (mapping, phase) = last_mapping(index);
+            set_mapping(gateways, job, own, &mapping, phase)?;
+        }
+        for (alias, options) in saved_aliases(definition).1.iter().flatten() {
+            own.ask(gateways, "PUT", &format!("_alias/{}", segment(alias)), &options.to_string())?;
+        }
         if index.is_unfinished {
             own.stays_unfinished = true;
         } else {
@@ -219,7 +231,13 @@ fn restore(
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));
     // Last, so that clients who go by an alias never see part of an index.
-    finish(gateways, &Vec::from_iter(&made), true)
+    let ending = manifest.indexes.values().zip(&made).filter(|(index, _)| saved_aliases(&index.definition).1.is_none());
+    let ending = Vec::from_iter(ending.map(|(_, own)| own));
+    finish(gateways, &ending, true)?;
+    if ending.len() < made.len() {
+        job.abandon(gateways);
+    }
+    Ok(())
 }
 
 /// Undoes [`suspend_rules`].
@@ -246,7 +264,7 @@ fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex
     let (settings, _) = suspend_limits(&index.definition);
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
     let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
-    let aliases = index.definition["aliases"].as_object().cloned().unwrap_or_default();
+    let (aliases, _) = saved_aliases(&index.definition);
     let mut own = job.create(gateways, name, blank, aliases, FillPhase::Closed)?;
     // At once, since clients can write nothing until then.
     set_mapping(gateways, job, &mut own, &mapping, phase)?;
@@ -255,14 +273,15 @@ fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
 fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, FillPhase)> {
-    let (last, phase) = suspend_rules(&index.definition["mappings"]);
+    let (last, phase) = last_mapping(index);
     // Under these, a client's document could miss a multi-field, a `null_value`, or a field of the one that it patches.
     let earlier =
         index.earlier_mappings.iter().map(|(&number, it)| (Some(number), suspend_rules(it).0, FillPhase::Closed));
-    let phase = if index.is_unfinished { FillPhase::RulesSuspended } else { phase };
-    earlier.chain([(None, last, phase)])
+    let all = earlier.chain([(None, last, phase)]);
+    all.map(|(number, mapping, phase)| (number, without_late_options(mapping, &index.definition), phase))
 }
 
-fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {
-    index.definition["aliases"].as_object().into_iter().flatten()
+fn last_mapping(index: &SavedIndex) -> (Value, FillPhase) {
+    let (mapping, phase) = suspend_rules(&index.definition["mappings"]);
+    (mapping, if index.is_unfinished { FillPhase::RulesSuspended } else { phase })
 }

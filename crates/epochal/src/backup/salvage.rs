@@ -277,11 +277,12 @@ fn save(
     sources: Vec<Source>,
     lists: &[(&str, String)],
 ) -> Result<()> {
+    let reserved = remains.catalog.reservations_at(remains.sealed);
     for index in indexes {
         // A later index may have taken the name of an alias.
         let aliases = remains.catalog.aliases_at(remains.sealed);
         let aliases = aliases.filter(|(alias, _)| indexes.iter().all(|index| index.name != alias.name));
-        let definition = epochal_api::backup_definition(index, aliases, COPIES);
+        let definition = epochal_api::backup_definition(index, aliases, &reserved, COPIES);
         let is_unfinished = remains.catalog.unfinished_at(remains.sealed).contains(&index.id);
         let (documents, files, earlier_mappings) = Default::default();
         let saved = SavedIndex {

@@ -190,7 +190,11 @@ fn hits(answer: &str) -> Vec<String> {
 }
 
 pub fn run(command: &str, dir: &Path, client: &Client) {
-    stdout(epochal().arg(command).arg(dir).args(["--url", &client.url]).output().unwrap());
+    stdout(try_to_run(&[command], dir, client));
+}
+
+pub fn try_to_run(words: &[&str], dir: &Path, client: &Client) -> std::process::Output {
+    epochal().args(words).arg(dir).args(["--url", &client.url]).output().unwrap()
 }
 
 pub fn delete_all(client: &Client) {

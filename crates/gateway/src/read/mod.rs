@@ -515,6 +515,15 @@ impl Reader {
         self.catalog.unfinished_at(self.epoch)
     }
 
+    /// The reserved names that a backup keeps. Before cluster version 9, a restore could not put them back.
+    pub fn reservations(&self) -> epochal_model::Reservations {
+        if self.cluster_version() >= ClusterVersion::V9 {
+            self.catalog.reservations_at(self.epoch)
+        } else {
+            Default::default()
+        }
+    }
+
     pub(crate) fn has_index(&self, id: IndexId) -> bool {
         self.catalog.indexes_at(self.epoch).any(|index| index.id == id)
     }

@@ -13,11 +13,15 @@ pub use global_state::is_saved_template;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
-use crate::mappings::{has_only_grown, in_terms_of, last_settings, restore_rules, suspend_limits, suspend_rules};
+use crate::mappings::{
+    has_only_grown, in_terms_of, last_settings, restore_rules, saved_aliases, suspend_limits, suspend_rules,
+    without_late_options,
+};
 use crate::repository::{Repository, names_in};
 use crate::segments::fresh;
 use crate::store::{Store, fault};
 use crate::{Settings, alarm, continuous};
+use epochal_api::LATE_INDEX_OPTIONS;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_compat::ClusterVersion;
@@ -30,7 +34,7 @@ use epochal_platform::Task;
 use moment::{Moment, Origin};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value as Json, json};
+use serde_json::{Map, Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +69,8 @@ struct Plan {
     definitions: Definitions,
     /// Each with its new name.
     chosen: Vec<(String, Definition)>,
+    /// The places of those whose fills outlast the restore, with the aliases that they reserve.
+    reserving: BTreeSet<usize>,
     /// Of the snapshot or the segment that is being loaded.
     passing: Option<(Object, Arc<Definitions>)>,
     /// The last that each index has been given.
@@ -243,7 +249,7 @@ impl Job for Restore {
                 next.map_or(Phase::Closing(0), |(after, _)| Phase::Replaying(after))
             }
             Phase::Closing(place) if place < progress.count => {
-                close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
+                close(step, self, &plan, place).await.map(|()| Phase::Closing(place + 1))?
             }
             Phase::Closing(_) if !self.has_global_state => Phase::Revealing,
             Phase::Closing(_) => 'global: {
@@ -259,7 +265,7 @@ impl Job for Restore {
                 if progress.next_global.is_some() { Phase::Closing(progress.count) } else { Phase::Revealing }
             }
             Phase::Revealed => match step.effect().map_err(Failure::from) {
-                Ok(_) => return Ok(Some(succeeded(&plan, progress))),
+                Ok(_) => return Ok(Some(succeed(step, &plan, progress).await)),
                 Err(failure) => return Ok(Some(self.give_up(progress, failure))),
             },
             Phase::Revealing | Phase::Discarding(..) => return reveal(step, &plan, progress).await.map(Some),
@@ -326,7 +332,19 @@ impl Restore {
         let manifest = manifest.filter(|it| it.head.uuid == origin.uuid).ok_or_else(deleted)?;
         let definitions = Definitions::at(&store, origin.epoch, &origin.definitions, &origin.replaced).await?;
         let chosen = self.choose(&definitions, self.ignores_missing)?;
-        Ok(Plan { store, manifest, definitions, chosen, passing: None, mappings: BTreeMap::new(), job, renewal: None })
+        let reserves = |it: &Definition| it.is_unfinished && it.json().is_ok_and(|it| saved_aliases(&it).1.is_some());
+        let reserving = (0..chosen.len()).filter(|&place| reserves(&chosen[place].1)).collect();
+        Ok(Plan {
+            store,
+            manifest,
+            definitions,
+            chosen,
+            reserving,
+            passing: None,
+            mappings: BTreeMap::new(),
+            job,
+            renewal: None,
+        })
     }
 
     fn choose(&self, definitions: &Definitions, ignores_missing: bool) -> Result<Vec<(String, Definition)>> {
@@ -361,14 +379,17 @@ impl Restore {
         }
         let definition = definition.json()?;
         let (settings, _) = suspend_limits(&definition);
-        let saved = definition["aliases"].as_object().into_iter().flatten();
-        let aliases =
-            Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(name), it.clone()))));
+        let aliases = self.renamed(saved_aliases(&definition).0);
         let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
         let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
         let created = send(step, &format!("/{}?ignore_templates", segment(name)), &blank).await;
         // An earlier try may have come first after all.
         look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
+    }
+
+    /// Those of some aliases that are wanted, by their new names.
+    fn renamed(&self, aliases: Map<String, Json>) -> Map<String, Json> {
+        aliases.into_iter().filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(&name), it))).collect()
     }
 
     fn give_up(&self, progress: &Progress, failure: Failure) -> Stage<Progress> {
@@ -415,8 +436,10 @@ impl Plan {
 
     /// The change that reveals its indexes.
     fn finish(&self) -> FillChange {
-        let tokens = Vec::from_iter((0..self.chosen.len()).map(|place| last(self.token(place))));
-        let unfinished = tokens.iter().zip(&self.chosen).filter(|(_, it)| it.1.is_unfinished).map(|it| *it.0).collect();
+        let places = (0..self.chosen.len()).filter(|place| !self.reserving.contains(place));
+        let token = |place| last(self.token(place));
+        let tokens = places.clone().map(token).collect();
+        let unfinished = places.filter(|&place| self.chosen[place].1.is_unfinished).map(token).collect();
         FillChange::Finish { tokens, gives_aliases: true, unfinished }
     }
 
@@ -424,7 +447,8 @@ impl Plan {
     async fn map(&mut self, step: &Step, place: usize, mapping: &Json) -> Result<()> {
         if self.mappings.get(&place) != Some(mapping) {
             let path = format!("/{}/_mapping", self.token(place));
-            let given = in_terms_of(&self.chosen[place].1.json()?["mappings"], mapping);
+            let definition = self.chosen[place].1.json()?;
+            let given = without_late_options(in_terms_of(&definition["mappings"], mapping), &definition);
             send(step, &path, &suspend_rules(&given).0).await?;
             self.mappings.insert(place, mapping.clone());
         }
@@ -485,7 +509,7 @@ async fn renew(gateway: Gateway, job: u64) {
     }
 }
 
-async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
+async fn close(step: &Step, restore: &Restore, plan: &Plan, place: usize) -> Result<()> {
     let (token, saved) = (last(plan.token(place)), &plan.chosen[place].1);
     let look = |reader: Reader| async move {
         Ok(reader.index(&token.to_string()).is_ok_and(|index| index.schema.write_block().is_some()))
@@ -499,8 +523,15 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     change_fills(step, FillChange::Advance(plan.token(place), token, phase)).await?;
     let definition = saved.json()?;
     let mappings = &definition["mappings"];
+    if definition.get(LATE_INDEX_OPTIONS).is_some() {
+        let all_fields = without_late_options(suspend_rules(mappings).0, &definition);
+        send(step, &format!("/{token}/_mapping"), &all_fields).await?;
+    }
     let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
     send(step, &format!("/{token}/_mapping"), &mappings).await?;
+    for (alias, options) in restore.renamed(saved_aliases(&definition).1.unwrap_or_default()) {
+        send(step, &format!("/{token}/_alias/{}", segment(&alias)), &options).await?;
+    }
     for settings in last_settings(&definition, &saved.write_blocks) {
         send(step, &format!("/{token}/_settings"), &settings).await?;
     }
@@ -518,10 +549,14 @@ async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<P
             return Err(failure);
         }
     }
-    Ok(succeeded(plan, progress))
+    Ok(succeed(step, plan, progress).await)
 }
 
-fn succeeded(plan: &Plan, progress: &Progress) -> Stage<Progress> {
+async fn succeed(step: &Step, plan: &Plan, progress: &Progress) -> Stage<Progress> {
+    if !plan.reserving.is_empty() {
+        // If this fails, the lease runs out to the same effect.
+        let _ = change_fills(step, FillChange::Abandon(plan.job)).await;
+    }
     let names = Vec::from_iter(plan.chosen.iter().map(|(name, _)| name));
     let shards = json!({"total": names.len(), "failed": 0, "successful": names.len()});
     let Origin { snapshot, epoch, .. } = &progress.origin;

@@ -1,7 +1,7 @@
 //! Indexes that clients cannot reach, in backups and in restores.
 
 use super::*;
-use crate::operators::restorable::run;
+use crate::operators::restorable::{run, try_to_run};
 
 #[test]
 fn every_kind_of_backup_keeps_a_closed_index_and_its_routings() {
@@ -62,7 +62,7 @@ fn one_index_of_a_backup_is_restored_under_another_name_with_documents_that_its_
         .put("/shop/_mapping", json!({"_routing": {"required": true}, "properties": {"size": {"type": "long"}}}))
         .ok();
     client.send("POST", "/shop/_close", "").ok();
-    let run = |words: &[&str]| epochal().args(words).arg(dir.path()).args(["--url", &client.url]).output().unwrap();
+    let run = |words: &[&str]| try_to_run(words, dir.path(), &client);
     stdout(run(&["backup"]));
     assert_refused(run(&["restore", "--index", "shop,none"]), "no index called none");
     assert_refused(run(&["restore", "--index", "*", "--as", "copy"]), "only one");

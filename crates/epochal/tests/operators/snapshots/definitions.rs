@@ -1,5 +1,6 @@
 //! Whatever documents and definitions a cluster holds, both kinds of restore take.
 
+use super::continuous::wait_until_covered;
 use super::{Single, WAIT, take, write};
 use crate::harness::{Client, epochal, stdout};
 use crate::operators::restorable::{RESERVED, assert_restorable, contents, delete_all, run, templates};
@@ -190,4 +191,85 @@ fn the_command_replaces_no_newer_script_or_template_by_that_of_a_snapshot() {
         stdout(epochal().args(words).output().unwrap());
         assert_eq!(client.get(path).ok(), older);
     }
+}
+
+/// Fills a new node, and looks at it then and after a restore of each kind. The last is of an epoch just before its indexes
+/// were deleted.
+fn assert_all_restores_keep(fill: impl Fn(&Client), look: impl Fn(&Client) -> Value) {
+    let folder = TempDir::new().unwrap();
+    let Single { client, .. } = &Single::with_vault(folder.path(), json!({"continuous": true}));
+    let mark = || client.put("/other/_doc/1", json!({})).ok()["_epoch"].as_u64().unwrap();
+    wait_until_covered(client, 1);
+    fill(client);
+    let (expected, archive) = (look(client), folder.path().join("archive"));
+    wait_until_covered(client, mark());
+    run("backup", &archive, client);
+    take(client, "all");
+    let epoch = mark();
+    delete_all(client);
+    run("restore", &archive, client);
+    assert_eq!(look(client), expected);
+    wait_until_covered(client, epoch);
+    for (from, moment) in [("vault/all", json!({})), ("vault", json!({"epoch": epoch}))] {
+        delete_all(client);
+        client.post(&format!("/_snapshot/{from}/_restore?{WAIT}"), moment).ok();
+        assert_eq!(look(client), expected, "from {from}");
+    }
+}
+
+#[test]
+fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
+    let fields = |options: &str| {
+        let text = json!({"type": "text", "index_options": options});
+        json!({
+            "title": {"type": "text", "index_options": options, "fields": {"again": text}},
+            "typed": {"type": "search_as_you_type", "index_options": options},
+            "part": {"type": "nested", "properties": {"title": text}},
+            "always": {"type": "text", "index_options": "docs"},
+        })
+    };
+    let write = |client: &Client, index: &str| {
+        for (id, it) in ["oak oak oak oak elm", "oak oak elm ash"].iter().enumerate() {
+            let document = json!({"title": it, "typed": it, "part": {"title": it}, "always": it});
+            client.put(&format!("/{index}/_doc/{id}"), document).ok();
+        }
+    };
+    let fill = |client: &Client| {
+        for index in ["/shop", "/empty"] {
+            client.put(index, json!({"mappings": {"dynamic": false, "properties": fields("positions")}})).ok();
+        }
+        write(client, "shop");
+        for index in ["shop", "empty"] {
+            client.put(&format!("/{index}/_mapping"), json!({"properties": fields("docs")})).ok();
+        }
+    };
+    assert_all_restores_keep(fill, |client| {
+        write(client, "empty");
+        let oaks = |field: &str| json!({"match": {field: "oak oak"}});
+        let mut queries = ["title", "title.again", "typed", "typed._2gram", "always"].map(oaks).to_vec();
+        queries.push(json!({"nested": {"path": "part", "query": oaks("part.title")}}));
+        let scores = |query: Value| {
+            let path = |index| format!("/{index}/_search?filter_path=hits.hits._score");
+            ["shop", "empty"].map(|index| client.post(&path(index), json!({"query": query})).ok())
+        };
+        let scores = Vec::from_iter(queries.into_iter().map(scores));
+        (0..2).for_each(|id| _ = client.delete(&format!("/empty/_doc/{id}")).ok());
+        json!([scores, client.get("/shop,empty/_mapping").ok()])
+    });
+}
+
+#[test]
+fn an_unfinished_index_keeps_the_aliases_that_it_has_and_those_that_it_reserves() {
+    let fill = |client: &Client| {
+        let fill = json!({"token": "fill:1-1", "phase": "rules_suspended", "aliases": {"both": {}, "reserved": {}}});
+        client.put("/shop", json!({"mappings": {"dynamic": false}, "fill": fill})).ok();
+        client.post("/_epochal/fills", json!({"abandon": {"job": "1"}})).ok();
+        for alias in ["both", "given"] {
+            client.put(&format!("/shop/_alias/{alias}"), json!({"is_write_index": true, "routing": "7"})).ok();
+        }
+    };
+    assert_all_restores_keep(fill, |client| {
+        client.put("/reserved/_doc/1", json!({})).expect(400);
+        json!([client.get("/_epochal/fills").ok()["fills"], client.get("/shop/_alias").ok()])
+    });
 }
