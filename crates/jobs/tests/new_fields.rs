@@ -436,3 +436,34 @@ fn a_template_without_a_type_gives_the_options_of_texts_to_its_texts_alone() {
         }
     });
 }
+
+/// The definitions are those of OpenSearch 3.9.
+#[test]
+fn a_template_suits_its_definition_to_a_date_an_object_and_an_array() {
+    for_seeds(1, shape, async |rig| {
+        let date = json!({"type": "date", "format": "yyyy-dd-MM"});
+        let with = |field: Json| json!({"type": "keyword", "fields": {"day": field}});
+        let cases = [
+            ("date", json!({"type": "date"}), json!("2024-01-02"), date.clone()),
+            ("date", with(json!({"type": "date"})), json!("2024-01-02"), with(date)),
+            (
+                "*",
+                json!({"store": true}),
+                json!({"n": 1}),
+                json!({"properties": {"n": {"type": "long", "store": true}}}),
+            ),
+            ("object", json!({"type": "geo_point"}), json!([13.4, 52.5]), json!({"type": "geo_point"})),
+            ("object", json!({"enabled": false}), json!([1]), json!({"type": "long"})),
+        ];
+        let mut mapped = Vec::new();
+        for (detected, mapping, value, _) in &cases {
+            let templates = json!([{"all": {"match_mapping_type": detected, "mapping": mapping}}]);
+            let mappings = json!({"dynamic_templates": templates, "dynamic_date_formats": ["yyyy-dd-MM"]});
+            rig.must("PUT /shop", json!({"mappings": mappings})).await;
+            rig.insist("POST /shop/_doc", &json!({"it": value}).to_string()).await;
+            mapped.push(rig.get("/shop/_mapping").await["shop"]["mappings"]["properties"]["it"].take());
+            rig.must("DELETE /shop", "").await;
+        }
+        assert_eq!(mapped, cases.map(|(.., expected)| expected));
+    });
+}

@@ -404,9 +404,17 @@ impl<'a> Growth<'a> {
         if cursor.shape() == Shape::Array {
             // Unlike a null, an array brings the objects of its key even if it has no value.
             self.yielder.tick()?;
+            let mut has_parents = true;
             if path.contains('.') && may_map(self.schema, path) {
                 check_path(&self.schema.fields, path)?;
-                self.map_parents(path)?;
+                has_parents = self.map_parents(path)?;
+            }
+            if has_parents
+                && may_map(self.schema, path)
+                && let Some(definition) = self.templates.definition_of_array(path)
+            {
+                check_path(&self.schema.fields, path)?;
+                self.add(path, definition)?;
             }
             return cursor.array(|cursor| self.value(path, cursor));
         }
@@ -487,7 +495,7 @@ impl<'a> Growth<'a> {
     }
 
     fn choose(&self, path: &str, detected: Detected) -> Option<Json> {
-        let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
+        let by_template = self.templates.definition(path, detected.name, &detected.definition);
         by_template.or((self.schema.rule_for_unknown(path) == UnknownFields::Add).then_some(detected.definition))
     }
 }

@@ -13,10 +13,16 @@ const MAX_NAME_CHARS: usize = 256;
 const MAX_AUTOMATON_BYTES: usize = 8 << 20;
 const DETECTED_TYPES: [&str; 7] = ["*", "string", "long", "double", "boolean", "date", "object"];
 const CONDITIONS: [&str; 5] = ["match", "path_match", "match_mapping_type", "unmatch", "path_unmatch"];
+const OPTIONS_OF_OBJECTS: [&str; 7] =
+    ["type", "enabled", "dynamic", "properties", "include_in_parent", "include_in_root", "disable_objects"];
 const OPTIONS_OF_TEXTS: [&str; 4] = ["norms", "index_options", "index_phrases", "index_prefixes"];
 
 /// The templates without their names, in order.
-pub struct Templates(Vec<Template>);
+pub struct Templates {
+    list: Vec<Template>,
+    /// Partitions apply them to what a script makes, so the rules of earlier versions stay.
+    version: ClusterVersion,
+}
 
 struct Template {
     /// By its key in [`CONDITIONS`].
@@ -102,13 +108,13 @@ impl Templates {
             .flatten()
             .map(|it| unnamed(it).map(prepare))
             .collect::<Result<_, _>>()
-            .map(Templates)
+            .map(|list| Templates { list, version })
     }
 
-    /// How the first template that fits would map a field.
-    pub fn definition(&self, path: &str, detected: &str, usual_type: &Json) -> Option<Json> {
+    /// How the first template that fits would map a field, in place of its usual definition.
+    pub fn definition(&self, path: &str, detected: &str, usual: &Json) -> Option<Json> {
         let name = path.rsplit('.').next().unwrap_or(path);
-        let template = self.0.iter().find(|template| {
+        let template = self.list.iter().find(|template| {
             let test = |matcher: &Option<Matcher>, text| {
                 matcher.as_ref().map(|matcher| match matcher {
                     Matcher::Simple(pattern) => pattern.fits(text),
@@ -121,7 +127,7 @@ impl Templates {
         })?;
         // A name that is longer is refused in any case, and must not be multiplied first.
         let name = String::from_iter(name.chars().take(MAX_NAME_CHARS));
-        let dynamic_type = usual_type.as_str().unwrap_or_default();
+        let dynamic_type = usual["type"].as_str().unwrap_or_default();
         let mut mapping = template.mapping.clone();
         if dynamic_type != "text" {
             remove_options_of_texts(&mut mapping);
@@ -129,9 +135,32 @@ impl Templates {
         let mut definition =
             replaced(&mapping, &|text| text.replace("{dynamic_type}", dynamic_type).replace("{name}", &name));
         if definition.get("type").is_none() {
-            definition["type"] = usual_type.clone();
+            definition["type"] = usual["type"].clone();
+        }
+        if self.version >= ClusterVersion::V9 {
+            adapt(&mut definition, usual);
         }
         Some(definition)
+    }
+
+    /// The same for an array, which counts as an object if that gives it a type that reads whole arrays.
+    pub fn definition_of_array(&self, path: &str) -> Option<Json> {
+        let definition = self.definition(path, "object", &json!({"type": "object"}))?;
+        let reads_arrays = definition["type"] == "geo_point" || definition["type"] == "completion";
+        (reads_arrays && self.version >= ClusterVersion::V9).then_some(definition)
+    }
+}
+
+/// Takes the options of values from an object, and gives dates the format that the value was detected by, unless they have one.
+fn adapt(definition: &mut Json, usual: &Json) {
+    let Json::Object(field) = definition else { return };
+    match (field.get("type").and_then(Json::as_str), usual.get("format")) {
+        (Some("object" | "nested"), _) => field.retain(|option, _| OPTIONS_OF_OBJECTS.contains(&option.as_str())),
+        (Some("date"), Some(format)) => _ = field.entry("format").or_insert_with(|| format.clone()),
+        _ => {}
+    }
+    if let Some(Json::Object(multi_fields)) = field.get_mut("fields") {
+        multi_fields.values_mut().for_each(|it| adapt(it, usual));
     }
 }
 
