@@ -9,6 +9,7 @@ use crate::write::MAX_ROUTING_BYTES;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
+use epochal_dsl::render::emit;
 use epochal_gateway::{ReadOptions, Reader};
 use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde::{Deserialize, de::IgnoredAny};
@@ -57,12 +58,22 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
     let of_index = |_: &Index, aliases: &[&Alias]| {
         (names.is_none() || !aliases.is_empty()).then(|| json!({"aliases": describe(aliases)}))
     };
-    let mut listed =
+    let listed =
         indexes::descriptions(&mut request, expression, |all| all, Some(names.unwrap_or("*")), of_index).await?;
-    if let Some(name) = names.zip(listed.value.as_ref().ok()).and_then(|(names, text)| first_missing(names, text)) {
-        listed.value = Err(ErrorKind::AliasMissing.because(format!("alias [{name}] missing")).into());
-    }
-    Ok(Reply::of_read(listed, |text, _| Reply::new(200, text)))
+    Ok(Reply::of_read(listed, |text, snapshot| {
+        let Some(name) = names.and_then(|names| first_missing(names, &text)) else { return Reply::new(200, text) };
+        let missing = Failure::from(ErrorKind::AliasMissing.because(format!("alias [{name}] missing")));
+        // As in OpenSearch, those that exist are listed beside the error.
+        Reply::from(missing).extended(|out| {
+            emit!(out, snapshot);
+            if let [b'{', members @ .., b'}'] = &text[..]
+                && !members.is_empty()
+            {
+                out.push(b',');
+                out.extend_from_slice(members);
+            }
+        })
+    }))
 }
 
 /// An alias that was asked for by its whole name, and is not in a listing.

@@ -114,6 +114,10 @@ fn a_huge_name_is_refused_before_it_is_paired_with_every_index() {
 fn a_list_of_aliases_is_found_only_if_each_of_them_is() {
     let (_server, client) = two_shops();
     refused(client.get("/_alias/shop,missing"), 404, "aliases_not_found_exception", "[missing]");
+    let beside_the_error = client.get("/_alias/shop,missing").expect(404);
+    for (index, aliases) in client.get("/_alias/shop").ok().as_object().unwrap() {
+        assert_eq!(beside_the_error[index], *aliases);
+    }
     refused(client.get("/_alias/missing,sh*"), 404, "aliases_not_found_exception", "[missing]");
     for names in ["shop", "shop,missing*", "shop,_all", "shop,*,-shop"] {
         assert_eq!(client.get(&format!("/_alias/{names}")).status, 200, "{names}");
