@@ -324,6 +324,13 @@ impl<'a> Machine<'a> {
         let is_equality = matches!(op, Op::Equal | Op::Unequal | Op::Same | Op::NotSame);
         let are_spelled =
             matches!((a, b), (Value::Double(x, 1..), Value::Double(_, 1..)) if is_equality && x.abs() > 9e18);
+        // As doubles, the least doc value beyond a `long` would equal the greatest `long`s.
+        if let (Value::Double(_, 1..), Value::Long(_)) | (Value::Long(_), Value::Double(_, 1..)) = (a, b)
+            && (is_equality || matches!(op, Op::Less | Op::AtMost | Op::Greater | Op::AtLeast))
+            && let Some(order) = self.order_by_size(a, b)
+        {
+            return self.operate(op, Value::Int(order), Value::Int(0));
+        }
         // That of two doubles takes as long as their exponents are apart.
         self.heap.spent += if op == Op::Remainder && a.as_long().and(b.as_long()).is_none() { 1000 } else { 0 };
         if let Some(result) = arithmetic(op, a, b).filter(|_| !are_spelled) {
@@ -369,6 +376,11 @@ impl<'a> Machine<'a> {
                 )));
             }
         }))
+    }
+
+    /// Only in a search, which stores nothing.
+    fn order_by_size(&mut self, a: Value, b: Value) -> Option<i32> {
+        self.document.as_ref().and_then(|_| self.heap.order_by_size(a, b))
     }
 
     /// Painless compares only as many bits as the other number has, or 32 if that is beyond a `long` too. So this fails where
@@ -478,6 +490,9 @@ impl<'a> Machine<'a> {
             (_, Method::toString, []) => Some(self.heap.string_of(owner)?),
             (_, Method::equals, &[other]) => Some(Value::Boolean(self.heap.equals(owner, other, 0)?)),
             (_, Method::compareTo, &[other]) => {
+                if let Some(order) = self.order_by_size(owner, other) {
+                    return Ok(Value::Int(order));
+                }
                 let (owner, other) = self.heap.exact_if_both_are_large(owner, other);
                 let other = if self.heap.is_version_8 { other } else { other.assigned_to(owner.primitive_type())? };
                 Some(Value::Int(self.heap.compare(owner, other)?))

@@ -89,9 +89,18 @@ impl Heap {
     /// That of a collection's elements. Java has none for numbers of two types.
     pub fn natural_order(&mut self, a: Value, b: Value) -> Outcome<i32> {
         if a.primitive_type() != b.primitive_type() && !self.is_version_8 {
-            return Err(Fault::cast(b, &a.type_name()));
+            // The doc values of an `unsigned_long` are of one type there.
+            let has_doc_value = [a, b].iter().any(|it| matches!(it, Value::Double(..)));
+            return self.order_by_size(a, b).filter(|_| has_doc_value).ok_or_else(|| Fault::cast(b, &a.type_name()));
         }
         self.compare(a, b)
+    }
+
+    /// The order of two whole numbers, if just one of them is beyond a `long`.
+    pub fn order_by_size(&mut self, a: Value, b: Value) -> Option<i32> {
+        let (large, sign) = if b.as_long().is_some() { (a, 1) } else { a.as_long().map(|_| (b, -1))? };
+        let Value::BigInteger(digits) = self.exact(large) else { return None };
+        Some(if self.str(digits).starts_with('-') { -sign } else { sign })
     }
 
     /// Beside any other number, a large doc value stays a double.
