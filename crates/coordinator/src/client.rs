@@ -42,6 +42,8 @@ pub struct Client {
     roster: watch::Sender<Arc<Roster>>,
     /// The oldest version of the roster that is known to be [current](seats).
     current_from: AtomicU64,
+    /// For members that are not at their seeds, whether each was last found to be of a [twin](crate::twins).
+    twins: Mutex<std::collections::BTreeMap<Peer, bool>>,
     sealed: watch::Sender<Epoch>,
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
@@ -80,6 +82,7 @@ impl Client {
             leader: Default::default(),
             roster: Default::default(),
             current_from: AtomicU64::new(u64::MAX),
+            twins: Mutex::default(),
             sealed: Default::default(),
             pause,
             following: Mutex::default(),

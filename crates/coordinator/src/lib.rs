@@ -22,6 +22,7 @@ mod salvage;
 mod server;
 mod state;
 mod tuning;
+mod twins;
 
 pub use catalog::{
     Catalog, ChangeLog, Grounds, Limits, MAX_ALIASES, MappingRoom, Omitted, Pin, PinInfo, Target, UnknownPath,

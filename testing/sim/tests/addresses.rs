@@ -158,6 +158,38 @@ fn members_that_all_move_while_they_are_down_meet_at_their_new_addresses() {
 }
 
 #[test]
+fn a_copy_of_a_cluster_neither_joins_the_original_nor_serves_beside_it() {
+    play(async |members| {
+        let (world, machines) = (members.world.clone(), ["x", "y", "z"]);
+        ZONES.iter().for_each(|zone| world.machine(zone).kill());
+        for (copy, zone) in machines.iter().zip(ZONES) {
+            world.machine(copy).restore_disk(&world.machine(zone).copy_disk());
+        }
+        members.cut_power().await;
+        members.gateway(0).create("original").await.unwrap();
+
+        world.machine("b").kill();
+        let seeds = machines.map(|machine| format!("{machine}:9300"));
+        let mut copies = Members { world, machines, seeds, hosts: Default::default(), nodes: Default::default() };
+        (0..3).for_each(|seat| copies.start(seat, false));
+        sleep(10 * SECOND).await;
+        members.start(1, false);
+        members.await_serving("beside a copy").await;
+        for seat in 0..3 {
+            assert!(copies.gateway(seat).create("copy").await.is_err());
+            assert!(copies.gateway(seat).sees("original").await.is_err());
+        }
+        assert_eq!(members.gateway(1).sees("copy").await, Ok(false));
+
+        ZONES.iter().for_each(|zone| members.world.machine(zone).kill());
+        (0..3).for_each(|seat| copies.start(seat, false));
+        copies.await_serving("once the original was stopped").await;
+        members.cut_power().await;
+        assert_eq!(copies.gateway(1).sees("original").await, Ok(false));
+    });
+}
+
+#[test]
 fn a_member_that_moves_with_its_disk_is_found_by_those_that_go_on_running() {
     play(async |members| {
         for port in [9301, 9300] {

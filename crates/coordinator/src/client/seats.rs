@@ -3,12 +3,14 @@
 //! Either can be out of date. The seeds are, once a member has been replaced or moved. A roster is, if it comes from the
 //! snapshot of a member that has just started, or if members have moved and have yet to register, which takes a leader.
 //! So where the two differ, calls go to whichever answers as that member. The exception is a machine that a *current*
-//! roster says has been replaced: it must never again count, or its seat would vote twice.
+//! roster says has been replaced: it must never again count, or its seat would vote twice. Nor is a member of a
+//! [twin](crate::twins) called.
 
 use super::Client;
 use crate::Roster;
 use crate::messages::ReadLaidOut;
 use crate::tuning::client::{CALM_RETRY, PROBE_PATIENCE};
+use crate::twins::is_of_a_twin;
 use epochal_platform::rpc::Peer;
 use futures::future::join_all;
 use std::sync::atomic::Ordering::Relaxed;
@@ -84,6 +86,8 @@ impl Client {
     async fn choose(&self, seat: usize, places: [Peer; 2]) {
         for place in &places {
             if let Ok(Ok(_)) = timeout(PROBE_PATIENCE, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
+                let seed = Peer::member(seat, &self.seeds[seat]);
+                let place = if *place != seed && self.is_of_a_twin(place).await { &seed } else { place };
                 // While this is borrowed no news can come, which may be that this very machine has been replaced.
                 let newest = self.roster.borrow();
                 if self.choices(&newest, seat).as_ref() == Some(&places) {
@@ -92,6 +96,13 @@ impl Client {
                 return;
             }
         }
+    }
+
+    async fn is_of_a_twin(&self, place: &Peer) -> bool {
+        let known = self.twins.lock().get(place).copied();
+        let found = if known == Some(false) { None } else { is_of_a_twin(&self.rpc, &self.seeds, place).await };
+        self.twins.lock().extend(found.map(|found| (place.clone(), found)));
+        found.or(known) == Some(true)
     }
 }
 

@@ -37,6 +37,7 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
+use crate::twins::is_of_a_twin;
 use crate::{Incarnation, Roster, Seat};
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
@@ -210,12 +211,8 @@ impl Coordinator {
         let command = match operation {
             Operation::Proposal(proposal) => return self.sealer.submit(proposal, crate::Sender::AnyClient).await,
             Operation::Reissues(proposal) => return self.sealer.submit(proposal, crate::Sender::Cluster).await,
-            Operation::Registration(registration) => match self.running_namesake(&registration).await {
-                Some(address) => {
-                    let name = &registration.member.name;
-                    let reason = format!("{name} is running at {address}; to replace it, stop that one first");
-                    return Answer::Admission(Admission::Refused(reason));
-                }
+            Operation::Registration(registration) => match self.running_objection(&registration).await {
+                Some(reason) => return Answer::Admission(Admission::Refused(reason)),
                 None => Command::Register(registration),
             },
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
@@ -232,6 +229,31 @@ impl Coordinator {
             Err(ProposeError::NotLeader) => Answer::NotTaken,
             _ => Answer::Unknown,
         }
+    }
+
+    /// Why a registration is refused, for what runs elsewhere.
+    async fn running_objection(&self, registration: &Registration) -> Option<String> {
+        let name = &registration.member.name;
+        match tokio::join!(biased; self.running_twin(registration), self.running_namesake(registration)) {
+            (Some(address), _) => Some(format!(
+                "this is a copy of the cluster that is running at {address}; start all of its nodes where they cannot reach that one"
+            )),
+            (_, Some(address)) => Some(format!("{name} is running at {address}; to replace it, stop that one first")),
+            (None, None) => None,
+        }
+    }
+
+    /// Where the roster leads to a member of a [twin](crate::twins). A node that came in at a new address would use that one's nodes.
+    async fn running_twin(&self, Registration { member, .. }: &Registration) -> Option<Address> {
+        let roster = self.ledger.state.lock().roster.clone();
+        if roster.members().any(|(_, known)| known.address == member.address) {
+            return None;
+        }
+        let listed = roster.seats.values().map(|&node| roster.peer(node));
+        let elsewhere = Vec::from_iter(listed.filter(|peer| self.seeds.iter().all(|seed| **seed != **peer.address())));
+        let asked = Vec::from_iter(elsewhere.iter().map(|peer| is_of_a_twin(&self.rpc, &self.seeds, peer)));
+        let place = futures::future::join_all(asked).await.iter().position(|&verdict| verdict == Some(true))?;
+        Some(elsewhere[place].address().clone())
     }
 
     /// Where another process is that a registration would oust. A machine that was given up may come back with any disk,
