@@ -389,6 +389,25 @@ fn hundreds_of_clients_at_once_each_bring_another_field() {
     });
 }
 
+#[test]
+fn nobody_is_refused_for_the_turn_of_a_request_that_has_given_up() {
+    let shape = || Shape::new(["gcdt"; 3]);
+    for_seeds(2, shape, async |rig| {
+        rig.must("PUT /shop/_doc/0", json!({"n": 0})).await;
+        let send = async |client: usize| {
+            for number in 0..30 {
+                let millis = if client < 3 { 5000 } else { 10 + rig.below(100) };
+                let line = format!("POST /shop/_update/0?timeout={millis}ms");
+                let body = json!({"script": format!("ctx._source.f{client}_{number} = 1")}).to_string();
+                let (status, answer) =
+                    rig.send(if client < 3 { 0 } else { 1 + client % 2 }, &line, None, &body).await.unwrap();
+                assert!(status == 200 || client >= 3, "{answer}");
+            }
+        };
+        join_all((0..9).map(send)).await;
+    });
+}
+
 /// Each script's field depends on all that were applied before it.
 #[test]
 fn no_field_comes_from_a_copy_or_a_failure_among_many_writers_of_one_document() {

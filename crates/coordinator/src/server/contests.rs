@@ -1,7 +1,8 @@
 //! Lets a request whose new fields rest on a [premise](Premise) get its turn at documents that others keep writing to.
 //!
 //! From its first proposal until it is in, the batches that would upset the premise wait. Among such requests, the one that came
-//! first goes first. Only the leader knows of this, and no answer depends on it.
+//! first goes first. One that gives up says so by a batch without requests.
+//! Only the leader knows of this, and no answer depends on it.
 
 use super::holds::Waits;
 use crate::{Intent, Outcome, Premise, Proposal, Verdict};
@@ -18,6 +19,8 @@ pub(super) struct Contests {
     /// By [contestant](crate::Batch::contestant).
     turns: BTreeMap<u128, Turn>,
     last_place: u64,
+    /// Those who have lately given up, and when. A proposal of theirs may still be waiting.
+    gone: BTreeMap<u128, Duration>,
     waits: Waits,
 }
 
@@ -32,7 +35,11 @@ impl Contests {
     pub fn observe(&mut self, proposal: &Proposal, now: Duration) -> Option<u128> {
         let Intent::Write(batch) = &proposal.intent else { return None };
         let contestant = batch.contestant.0?;
-        if let Some(growth) = batch.growth.0.as_ref().filter(|growth| !growth.premise.is_empty()) {
+        if batch.requests == 0 {
+            self.gone.insert(contestant, now);
+        } else if let Some(growth) = batch.growth.0.as_ref().filter(|growth| !growth.premise.is_empty())
+            && !self.gone.contains_key(&contestant)
+        {
             self.last_place += 1;
             let place = self.turns.get(&contestant).map_or(self.last_place, |turn| turn.place);
             self.turns.insert(contestant, Turn { place, ends: now + LONGEST_TURN, premise: growth.premise.clone() });
@@ -48,6 +55,7 @@ impl Contests {
 
     pub fn forget_expired(&mut self, now: Duration) {
         self.turns.retain(|_, turn| now < turn.ends);
+        self.gone.retain(|_, since| now < *since + LONGEST_TURN);
         self.waits.forget_expired(now);
     }
 

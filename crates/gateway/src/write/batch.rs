@@ -4,7 +4,7 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::grants::{Load, rest_of};
-use crate::write::growth::{defeated, footprint_of};
+use crate::write::growth::{TIME_FOR_A_TURN, defeated, footprint_of};
 use crate::write::no_room::Try;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
@@ -55,8 +55,10 @@ pub(crate) struct BatchTask {
     deadline: Instant,
     /// Set if they are a [team](super::teams).
     team: Option<Shares>,
-    /// What stands for a team at the leader. If it breaks up, one member takes its turn.
+    /// What stands for a team at the leader.
     contestant: Option<u128>,
+    /// The contestant for which the leader may be keeping a turn.
+    awaited: Option<u128>,
     /// Set if they have joined or left a team since they were aimed.
     is_unaimed: bool,
 }
@@ -101,7 +103,7 @@ impl BatchTask {
 
     pub(super) fn new(gateway: Arc<Shared>, requests: Vec<Request>) -> BatchTask {
         let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
-        BatchTask { gateway, requests, deadline, team: None, contestant: None, is_unaimed: false }
+        BatchTask { gateway, requests, deadline, team: None, contestant: None, awaited: None, is_unaimed: false }
     }
 
     pub(super) fn of_team(gateway: Arc<Shared>, members: Vec<Request>, shares: Shares) -> BatchTask {
@@ -112,11 +114,13 @@ impl BatchTask {
     pub(super) async fn see_through(mut self, turn: Option<OwnedSemaphorePermit>) {
         let began = Instant::now();
         let mut sealed = self.seal(turn).await;
+        self.leave_contest();
         let mut has_waited = false;
         while let Err(Unsealed::PutOff(wait)) = sealed {
             let Some(patient) = self.wait_out(wait, has_waited).await else { return };
             (self, has_waited) = (patient, true);
             sealed = self.seal(None).await;
+            self.leave_contest();
         }
         match sealed {
             Ok((sliced, decision)) => {
@@ -136,6 +140,17 @@ impl BatchTask {
                 }
             }
         }
+    }
+
+    /// Tells the leader, by a batch without requests, that nobody need wait for this one any more.
+    fn leave_contest(&mut self) {
+        let Some(contestant) = self.awaited.take() else { return };
+        let gateway = self.gateway.clone();
+        let (contestant, roster) = (Since(Some(contestant)), gateway.coordinator.roster().version);
+        let empty = Intent::Write(epochal_coordinator::Batch { contestant, roster, ..Default::default() });
+        let proposal = Proposal::new(gateway.new_id(), proposal_deadline(gateway.watermarks.last_time()), empty);
+        let tell = async move { _ = gateway.coordinator.propose(proposal, Instant::now() + TIME_FOR_A_TURN).await };
+        self.gateway.host.spawn(tell).detach();
     }
 
     /// Answers a request that has been put off, unless it is new and can wait with half of its time. A last try waits only
@@ -174,10 +189,10 @@ impl BatchTask {
     }
 
     /// The same for some that have been taken out.
-    fn send_alone(&mut self, requests: Vec<Request>) {
+    fn send_alone(&self, requests: Vec<Request>) {
         for request in requests {
-            let (contestant, is_unaimed) = (self.contestant.take_if(|_| self.requests.is_empty()), self.team.is_some());
-            let alone = BatchTask { contestant, is_unaimed, ..BatchTask::new(self.gateway.clone(), vec![request]) };
+            let is_unaimed = self.team.is_some();
+            let alone = BatchTask { is_unaimed, ..BatchTask::new(self.gateway.clone(), vec![request]) };
             self.gateway.host.spawn(alone.see_through(None)).detach();
         }
     }
@@ -285,12 +300,14 @@ impl BatchTask {
     ) -> Result<Verdict, Unanswered> {
         loop {
             let proposal = self.proposal(sliced, roster, stagers.clone());
+            self.awaited = self.contestant();
             let is_reissue = |request: &Request| request.writes.first().is_some_and(|it| it.action == Action::Reissue);
             let verdict = match self.requests.iter().all(is_reissue) {
                 true => self.gateway.coordinator.propose_reissues(proposal, self.deadline).await?,
                 false => self.gateway.coordinator.propose(proposal, self.deadline).await?,
             };
             let Verdict::Decided(Decision { epoch, outcome: Ok(Outcome::Overtaken(_)) }) = verdict else {
+                self.awaited = None;
                 return Ok(verdict);
             };
             self.reopen_claims();
@@ -529,6 +546,10 @@ impl BatchTask {
         relay.ask_or(request, identity, STAGING_PATIENCE, directly).await
     }
 
+    fn contestant(&self) -> Option<u128> {
+        self.contestant.or(self.requests[0].contestant())
+    }
+
     fn proposal(&self, sliced: &Sliced, roster: u64, stagers: Vec<Incarnation>) -> Proposal {
         let numbered = || self.requests.iter().zip(0..);
         let withdrawn = Vec::from_iter(numbered().filter(|(request, _)| !request.claim.propose()).map(|(_, it)| it));
@@ -551,7 +572,7 @@ impl BatchTask {
             second_try: Since(self.requests[0].second_try()),
             grounds: Since(grounds),
             footprint: Since((sliced.version >= ClusterVersion::V9).then(|| footprint_of(&self.requests))),
-            contestant: Since(self.contestant.or(self.requests[0].contestant())),
+            contestant: Since(self.contestant()),
             growth: Since(growth),
         };
         Proposal { needed_by, ..Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch)) }
