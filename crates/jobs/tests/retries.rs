@@ -120,12 +120,14 @@ fn a_task_whose_gateway_stalls_as_it_begins_does_its_work() {
                 rig.send(node, &line, key, r#"{"script": {"id": "add"}}"#).await.unwrap()
             };
             let (status, mut task) = send(0).await;
+            let is_unknown = task["error"]["type"] == "outcome_unknown_exception";
+            assert!(matches!(status, 200 | 503) || is_unknown && status == [500, 504][id as usize % 2], "{task}");
             // It was refused, or may yet take effect. Once it has, its document no longer matches.
             if status >= 500 {
                 sleep(30 * SECOND).await;
                 task = send(1).await.1;
             }
-            rig.wait_for(&task).await;
+            assert!(rig.wait_for(&task).await["updated"] == 1 || is_unknown);
         };
         stall_until_pins_have_ended(rig, (SECOND / 300, 80 * SECOND), update).await;
     });

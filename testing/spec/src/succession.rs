@@ -396,8 +396,10 @@ fn holds_beside_a_vacant_seat() {
 }
 
 #[test]
-fn holds_with_stopped_clocks_if_the_machines_own_seat_is_vacated() {
-    assert_holds(Succession { has_clocks: false, ..Succession::new(None, 2) }.checker().threads(4));
+fn holds_with_stopped_clocks_up_to_three_claims() {
+    for absent in [1, 2] {
+        assert_holds(Succession { has_clocks: false, ..Succession::new(None, absent) }.checker().threads(4));
+    }
 }
 
 /// Member 0 restarts twice beside a vacant seat, and forgets its first claim, which the old machine remembers.

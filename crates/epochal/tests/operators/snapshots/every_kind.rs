@@ -185,7 +185,8 @@ fn send(client: &Client, index: &str, (method, path, body): &Request) -> bool {
     let is_half_done = || {
         let answer: Value = reply.text.parse().unwrap();
         let are_misfits = |all: &Vec<Value>| !all.is_empty() && all.iter().all(|it| it["status"] == 400);
-        answer["updated"].as_u64() > Some(0) && answer["failures"].as_array().is_some_and(are_misfits)
+        let is_unknown = reply.status == 500 && answer["error"]["type"] == "outcome_unknown_exception";
+        is_unknown && answer["updated"].as_u64() > Some(0) && answer["failures"].as_array().is_some_and(are_misfits)
     };
     assert!(reply.status < 500 || path.contains("/_update_by_query") && is_half_done(), "{reply:?}");
     reply.status < 300
