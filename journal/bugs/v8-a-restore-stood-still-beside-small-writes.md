@@ -8,3 +8,6 @@ Large slices now keep a quarter of the rate, for which the small ones wait, so t
 The cost is that small writes which use the whole rate lose a quarter of it beside a load. Below that rate nothing changes.
 
 The tests are `large_slices_keep_a_share_of_a_rate_that_small_ones_would_use_up`, which fails without the fix, and `restore_stalls_beside_writers.py`.
+
+The script at first had three writers, and called it a standstill if a restore took over 10 s. It still failed after the fix, since a quarter of the rate needs 7 to 12 s for those documents, and the old build slipped through the writers' lulls about as fast.
+It now has six writers, and asks for progress in every 10 s. Beside those the old build wrote nothing for 55 s.

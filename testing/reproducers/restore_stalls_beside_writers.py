@@ -37,17 +37,22 @@ def body(c):
                 lines += [{"update": {"_id": id}}, edit] if edit else [{"index": {"_id": id}}, listing()]
             c.ask("POST", "/shop/_bulk", lines, via=random.choice(["a1", "b1", "c1"]))
 
-    writers = [threading.Thread(target=write) for _ in range(0 if os.environ.get("CONTROL") else 3)]
+    writers = [threading.Thread(target=write) for _ in range(0 if os.environ.get("CONTROL") else 6)]
     [it.start() for it in writers]
     try:
+        time.sleep(6)
         end, count = time.time() + 35, 0
         while time.time() < end:
             task = c.must("POST", "/_snapshot/vault/one/_restore", {"rename_pattern": "shop", "rename_replacement": "copy"})["task"]
             wait = lambda: c.ask("GET", f"/_tasks/{task}?wait_for_completion=true&timeout=10s")[0] == 200
-            if not wait():
+            created = 0
+            while not wait():
                 status = c.must("GET", f"/_tasks/{task}")["task"]["status"]
-                stop.set(), say("stalled; the writers stop"), say("ended:", wait())
-                return f"after {count} quick restores, one stood still for 10 s: {status}"
+                if status["created"] == created:
+                    stop.set(), say("stalled; the writers stop"), say("ended:", wait())
+                    return f"after {count} restores, one stood still for 10 s: {status}"
+                created = status["created"]
+            assert c.must("GET", "/copy/_count")["count"] == 3600
             c.must("DELETE", "/copy")
             count += 1
         say(count, "restores")
