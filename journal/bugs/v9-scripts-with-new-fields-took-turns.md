@@ -24,3 +24,8 @@ The coordinator turns that away if any member is withdrawn or is a retry, since 
 ## What it cost
 
 Such a request may wait at its gateway for the batch before it, for half a second at most. The coordinator has one more rule from version 9, and no new message. Requests under different limited keys still take turns.
+
+## Attacked
+
+An independent test sent a few keyed requests to two gateways each: `second_copy_breaks_up_a_team.py`. A team with one retry broke up altogether, and its members defeated each other as before.
+Their keys are now looked up, which takes an epoch, and only the retries leave. The test is `second_copies_of_some_requests_get_no_other_writer_of_their_document_refused`.

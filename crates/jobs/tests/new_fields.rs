@@ -408,6 +408,22 @@ fn nobody_is_refused_for_the_turn_of_a_request_that_has_given_up() {
     });
 }
 
+#[test]
+fn second_copies_of_some_requests_get_no_other_writer_of_their_document_refused() {
+    let shape = || Shape::new(["gcdt"; 3]);
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop/_doc/0", json!({"n": 0})).await;
+        let send = async |client: usize| {
+            let field = format!("f{}", client % 200);
+            let body = json!({"script": format!("ctx._source.{field} = ++ctx._source.n")}).to_string();
+            let (status, answer) = rig.send(client % 3, "POST /shop/_update/0", Some(&field), &body).await.unwrap();
+            assert_eq!(status, 200, "{answer}");
+        };
+        join_all((0..210).map(send)).await;
+        assert_eq!(rig.get("/shop/_doc/0").await["_source"]["n"], 200);
+    });
+}
+
 /// Each script's field depends on all that were applied before it.
 #[test]
 fn no_field_comes_from_a_copy_or_a_failure_among_many_writers_of_one_document() {

@@ -227,7 +227,7 @@ impl BatchTask {
                 ) => {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
-                    self.bear(&verdict).inspect_err(|_| self.unstage(&sliced))?;
+                    self.bear(&verdict).await.inspect_err(|_| self.unstage(&sliced))?;
                     self.aim_again().await;
                     let is_mixed = self.team.is_none() && self.requests.len() > 1;
                     if self.requests.is_empty() {
@@ -272,7 +272,7 @@ impl BatchTask {
     }
 
     /// For a batch that was turned away. Refuses the requests that give up, and fails unless the rest are to try again together.
-    fn bear(&mut self, verdict: &Verdict) -> Result<(), Unsealed> {
+    async fn bear(&mut self, verdict: &Verdict) -> Result<(), Unsealed> {
         let Verdict::Decided(Decision { outcome: Ok(outcome), .. }) = verdict else { return Ok(()) };
         match (outcome, self.team) {
             // Alone, they would rely on less.
@@ -285,8 +285,15 @@ impl BatchTask {
                 }
                 if self.requests.is_empty() { Err(not_sealed().into()) } else { Ok(()) }
             }
-            // None has been withdrawn, so one may be a retry, and only the coordinator knows which.
-            (_, Some(_)) if self.requests.iter().all(|request| request.claim.reopen()) => Err(Unsealed::Mixed),
+            // None has been withdrawn, so one may be a retry.
+            (_, Some(_)) if self.requests.iter().all(|request| request.claim.reopen()) => {
+                let retries = Box::pin(self.gateway.take_retries(&mut self.requests, self.deadline)).await;
+                if retries.is_empty() {
+                    return Err(Unsealed::Mixed);
+                }
+                self.send_alone(retries);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

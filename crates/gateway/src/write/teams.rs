@@ -8,17 +8,19 @@
 use crate::Shared;
 use crate::write::Request;
 use crate::write::batch::BatchTask;
-use crate::write::growth::BYTES_TO_RESTAGE;
+use crate::write::growth::{BYTES_TO_RESTAGE, defeated};
 use crate::write::no_room::Try;
 use crate::write::rehearsal::Terms;
+use crate::write::retries::Stop;
 use crate::write::targets::Targets;
 use epochal_coordinator::DocumentHash;
 use epochal_model::{IndexId, KeyLife};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const MAX_BYTES_OF_A_MEMBER: usize = BYTES_TO_RESTAGE / 4;
 /// So many batches may be bringing fields to one index before any request waits, unless they would defeat each other.
@@ -109,6 +111,13 @@ impl Lanes {
 }
 
 impl Shared {
+    /// Takes out and gives the members whose idempotency keys are not known to be free. One such turns a whole team away.
+    pub(super) async fn take_retries(&self, members: &mut Vec<Request>, by: Instant) -> Vec<Request> {
+        let probes = members.iter().map(|member| self.refuse_unless_applied(defeated(), member.keyed.as_ref(), by));
+        let mut stops = join_all(probes.collect::<Vec<_>>()).await.into_iter();
+        members.extract_if(.., |_| !matches!(stops.next(), Some(Stop::Refused(it)) if it == defeated())).collect()
+    }
+
     /// Aims a team of which no proposal can be sealed. Takes out and gives those who are to go alone, since nobody is to be
     /// refused for what the others need. If there are any, the rest are not aimed yet.
     pub(super) async fn aim_team(&self, members: &mut Vec<Request>) -> Vec<Request> {
