@@ -18,3 +18,8 @@ The test is `a_limited_keys_update_neither_confirms_nor_quotes_a_hidden_value`.
 ## What it cost
 
 Such a patch always makes a version. The key is told which field has refused a value, but not why, even if the value was its own.
+
+## Attacked
+
+An independent test still learnt the unmapped keys of a hidden object: `limited_key_learns_hidden_keys.py`. A patch of an empty object was a `noop` just if that existed, and only two kinds of error were cut short.
+An empty object now counts as a scalar does. Any error of the document that quotes something is replaced, and names only a field that is in the mapping. The test is `a_limited_keys_update_tells_of_no_hidden_key`.

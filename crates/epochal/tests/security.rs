@@ -879,6 +879,34 @@ fn a_limited_keys_update_neither_confirms_nor_quotes_a_hidden_value() {
 }
 
 #[test]
+fn a_limited_keys_update_tells_of_no_hidden_key() {
+    let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["shop"]}));
+    let mappings = json!({"_source": {"includes": ["*stock"]}, "dynamic": false});
+    admin.put("/shop?timeout=25s", json!({"mappings": mappings})).ok();
+    let hidden = [
+        json!({"acme": [1, "free"]}),
+        json!({"acme": [{}, 1]}),
+        json!({"acme..inc": 1}),
+        json!({"acme.".repeat(25): 1}),
+    ];
+    for (id, deals) in hidden.iter().chain([&json!({"acme": {}})]).enumerate() {
+        admin.put(&format!("/shop/_doc/{id}"), json!({"deals": deals})).ok();
+    }
+    assert_eq!(partner.post("/shop/_update/4", json!({"doc": {"deals": {"acme": {}}}})).ok()["result"], "updated");
+    admin.put("/shop/_mapping", json!({"dynamic": true})).ok();
+    for (id, deals) in hidden.iter().enumerate() {
+        let quotes = |client: &Client| {
+            client
+                .post(&format!("/shop/_update/{id}"), json!({"doc": {"stock": 1}}))
+                .expect(400)
+                .to_string()
+                .contains("acme")
+        };
+        assert_eq!([quotes(&admin), quotes(&partner)], [true, false], "{deals}");
+    }
+}
+
+#[test]
 fn a_key_with_a_filter_is_not_scored_by_the_mean_of_hidden_features() {
     let (_cluster, admin, seller) = with_added_key(json!({"filter": {"term": {"seller": "ann"}}}));
     admin.put("/shop?timeout=25s", json!({"mappings": {"properties": {"sold": {"type": "rank_features"}}}})).ok();

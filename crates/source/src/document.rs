@@ -596,14 +596,9 @@ fn unfit(field: &Field, problem: &str) -> Error {
     bad(format!("{UNFIT} [{}] of type [{}]: {problem}", field.name, type_name(field)))
 }
 
-/// In place of an error that may quote a value or an unmapped key of its source, one that does not.
-pub fn without_contents(error: &Error) -> Option<Error> {
-    let what = match error.kind {
-        ErrorKind::BadDocument if error.reason.contains(UNFIT) => format!("{}]", error.reason.split_once("]: ")?.0),
-        ErrorKind::UnmappedField => "the document has a field that its strict mapping does not allow".into(),
-        _ => return None,
-    };
-    Some(error.kind.because(format!("{what}; this API key is told no more, since fields are left out of [_source]")))
+/// The name of the field, if an error is for a value that does not fit one.
+pub fn unfit_field(error: &Error) -> Option<&str> {
+    Some(error.reason.strip_prefix(UNFIT)?.strip_prefix(" [")?.split_once("] of type [")?.0)
 }
 
 #[cold]

@@ -64,7 +64,7 @@ pub use copies::check_copies;
 pub use date::{Date, Round};
 pub use doc_count::check_doc_count;
 pub use document::{
-    field_values, flat_objects, flat_term, flat_values, lies_within, stored_values, texts, without_contents,
+    field_values, flat_objects, flat_term, flat_values, lies_within, stored_values, texts, unfit_field,
 };
 pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;

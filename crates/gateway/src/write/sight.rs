@@ -4,7 +4,7 @@
 use epochal_coordinator::Catalog;
 use epochal_model::{Action, Error, ErrorKind, Index, SourceFilter, Update, Write, WriteOutcome};
 use epochal_platform::in_proportion_to;
-use epochal_source::{Projection, without_contents};
+use epochal_source::{Projection, unfit_field};
 
 /// Refuses a limited key's script if it could read what the mapping leaves out of `_source`, and so throw it or copy it.
 pub(super) fn check_script(write: &Write, index: &Index) -> Result<(), Error> {
@@ -51,10 +51,23 @@ impl Updates {
     pub fn censor(&self, outcomes: &mut [WriteOutcome], catalog: Option<&Catalog>) {
         for (position, name) in &self.0 {
             let Some(WriteOutcome { result: Err(error), aliased, .. }) = outcomes.get_mut(*position) else { continue };
-            let Some(censored) = without_contents(error) else { continue };
             let found = catalog.and_then(|catalog| catalog.target(aliased.as_ref().unwrap_or(name)).ok());
-            if found.is_none_or(|(_, index)| index.schema.options.0.source != SourceFilter::All) {
-                *error = censored;
+            let schema = found.map(|(_, index)| &index.schema);
+            let may_be_of_the_source = match error.kind {
+                ErrorKind::BadDocument | ErrorKind::UnmappedField => true,
+                kind => kind == ErrorKind::IllegalArgument && schema.is_some(),
+            };
+            // Whatever an error quotes is in brackets.
+            if may_be_of_the_source
+                && error.reason.contains('[')
+                && schema.is_none_or(|it| it.options.0.source != SourceFilter::All)
+            {
+                let is_mapped = |field: &&str| schema.is_some_and(|it| it.find(field).is_some());
+                let place =
+                    unfit_field(error).filter(is_mapped).map_or("the index".into(), |it| format!("field [{it}]"));
+                *error = error.kind.because(format!(
+                    "the update does not fit {place}; this API key is told no more, since fields are left out of [_source]"
+                ));
             }
         }
     }

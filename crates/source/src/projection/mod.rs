@@ -114,15 +114,17 @@ impl<'a> Paths<'a> {
             // It is compared whole, with whatever is left out of its elements.
             Shape::Array => patch.skip().map(|_| false),
             Shape::Object => {
-                let mut shows_all = true;
+                let (mut shows_all, mut is_empty) = (true, true);
                 patch.object(|patch, key| {
+                    is_empty = false;
                     shows_all &= match self.inside(&key.decode()) {
                         Some(inside) => inside.show_all_patched_by(patch)?,
                         None => patch.skip().map(|_| false)?,
                     };
                     Ok(())
                 })?;
-                Ok(shows_all)
+                // An object that has nothing which is included is not shown.
+                Ok(if is_empty { self.includes.is_none() } else { shows_all })
             }
         }
     }
