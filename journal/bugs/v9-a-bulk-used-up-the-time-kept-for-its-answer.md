@@ -7,6 +7,9 @@ No new work was found before the deadline: it depends on the stage in which the 
 
 **The fix.** It is at most a quarter of the whole `timeout`, and receiving, parsing and writing all stop at that same moment.
 
+**What stays open.** Afterwards the latest of 34 bulks was 4 ms late, but one read beside them was 0.35 s late. In 21 more bulks, four reads were over 0.1 s late. Two of those were sampled: the threads that apply the bulk
+were spending nearly all of their time in the kernel, and the workers slept. What those waited for was not found, and the cores were shared with other work. So the script is still listed as open.
+
 **The tests.** `what_a_large_write_keeps_back_does_not_shrink_as_its_time_runs_out`, and the script.
 
 **What it cost.** A bulk of 100 MB gives up at most 0.2 s sooner.

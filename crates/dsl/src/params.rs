@@ -105,20 +105,8 @@ impl<'a> Params<'a> {
 
 /// A time such as `30s` or `5m`.
 pub fn parse_duration(name: &str, text: &str) -> Result<Duration> {
-    let (count, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
-    let unit = match unit.trim() {
-        "nanos" => Some(Duration::from_nanos(1)),
-        "micros" => Some(Duration::from_micros(1)),
-        "ms" => Some(Duration::from_millis(1)),
-        "s" => Some(Duration::from_secs(1)),
-        "m" => Some(Duration::from_secs(60)),
-        "h" => Some(Duration::from_secs(60 * 60)),
-        "d" => Some(Duration::from_secs(24 * 60 * 60)),
-        "" if count == "0" => Some(Duration::ZERO),
-        _ => None,
-    };
     let wrong = || Failure::illegal(format!("[{name}] must be a time such as 500ms, 30s, 5m or 1h, not [{text}]"));
-    unit.zip(count.parse().ok()).map(|(unit, count)| unit.saturating_mul(count)).ok_or_else(wrong)
+    epochal_model::read_duration(text).ok_or_else(wrong)
 }
 
 /// Every replica gives the same answer. But `_shards` asks for a part of the documents, and shards here hold terms.

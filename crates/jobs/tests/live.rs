@@ -1,7 +1,7 @@
 //! A reindex with a switch, while sellers edit, nodes fail, and the partitions and groups change.
 
 use crate::changes::shape;
-use crate::rig::{Rig, SECOND, for_seeds, text};
+use crate::rig::{Rig, SECOND, for_seeds, for_seeds_within, text};
 use crate::sellers::{Sellers, reshape};
 use epochal_sim::Condition;
 use futures::future::{join, join_all, join3};
@@ -209,6 +209,25 @@ fn the_versions_of_deletes_from_before_and_during_the_task_outlast_the_switch() 
         for id in ["1", "early", "2", "late"] {
             assert_eq!(rig.insist(&format!("PUT {}", path(id, 5)), "{}").await.0, 409, "{id}");
         }
+    });
+}
+
+#[test]
+fn the_versions_of_deletes_last_for_gc_deletes_also_through_a_switch() {
+    let shape = || epochal_sim::Shape::new(["gcdt"; 3]).with_sets(1);
+    for_seeds_within(3600 * SECOND, 1, shape, async |rig| {
+        rig.load("shop", 2).await;
+        let path = |id, version| format!("/shop/_doc/{id}?version_type=external&version={version}");
+        rig.must(&format!("DELETE {}", path(0, 9)), "").await;
+        rig.must("PUT /shop/_settings", json!({"gc_deletes": "13m"})).await;
+        rig.must(&format!("DELETE {}", path(1, 9)), "").await;
+        let replay_after = async |minutes: u32, id| {
+            sleep(60 * minutes * SECOND).await;
+            rig.insist(&format!("PUT {}", path(id, 5)), "{}").await.0
+        };
+        assert_eq!([replay_after(13, 0).await, replay_after(0, 1).await], [201, 409]);
+        rig.wait_for(&start(rig, 1, "-1", true).await).await;
+        assert_eq!([replay_after(13, 1).await, replay_after(2, 1).await], [409, 201]);
     });
 }
 

@@ -256,6 +256,8 @@ pub struct Schema {
 }
 
 impl Schema {
+    /// The setting for how long the version of a deleted document is remembered.
+    pub const GC_DELETES: &str = "gc_deletes";
     /// Finds a field by its dotted name.
     pub fn find(&self, name: &str) -> Option<(FieldId, &Field)> {
         self.iter().find(|(_, field)| field.name == name)

@@ -30,7 +30,6 @@ const IDLE_SETTINGS: &[&str] = &[
     "auto_expand_replicas",
     "codec",
     "compound_format",
-    "gc_deletes",
     "highlight.max_analyzed_offset",
     "indexing.slowlog",
     "load_fixed_bitset_filters_eagerly",
@@ -165,6 +164,13 @@ impl Changes {
                     return Err(Failure::illegal(format!("[index.{name}] must be from 1s to 30d")));
                 }
                 self.keep(name, format!("{seconds}s").into())?;
+            }
+            // Indexes, templates and backups of earlier releases may have any value here.
+            Schema::GC_DELETES => {
+                warnings.add(&format!(
+                    "[index.{name}] is at least 10m, and a longer time holds for later deletes from cluster version 9"
+                ));
+                self.keep(name, value)?;
             }
             _ if is_upgraded && Schema::WRITE_BLOCKS.contains(&name.as_str()) => {
                 let is_on = json::flag(&name, value)?;

@@ -6,8 +6,10 @@
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
-use epochal_compat::Since;
-use epochal_model::{Change, ColumnId, Document, Epoch, Fill, LogTime, Seq, SourceFilter, Written};
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{
+    Change, ColumnId, Document, Epoch, EpochHead, Fill, LogTime, Schema, Seq, SourceFilter, Written, read_duration,
+};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -38,6 +40,10 @@ pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
 
 /// The ten minutes promised, and some slack.
 pub(super) const TOMBSTONE_TTL: Duration = Duration::from_secs(11 * 60);
+/// An index that asks for longer gets as much slack.
+const TOMBSTONE_SLACK: Duration = Duration::from_secs(60);
+/// A century, which keeps log time from overflowing.
+const MAX_TOMBSTONE_TTL: Duration = Duration::from_secs(36_500 * 24 * 60 * 60);
 /// Costs are kept as multiples of this, so that the column takes few bits.
 const COST_STEP: u64 = 1024;
 /// Roughly, for a source of ordinary text. It tells the size of a document without reading it.
@@ -98,8 +104,21 @@ impl Stamp {
     }
 }
 
+fn tombstone_ttl(schema: &Schema, rules: ClusterVersion) -> Duration {
+    let setting = schema.settings.get(Schema::GC_DELETES).filter(|_| rules >= ClusterVersion::V9);
+    let wanted = setting.and_then(|text| read_duration(&text.trim().to_ascii_lowercase()));
+    wanted.unwrap_or_default().saturating_add(TOMBSTONE_SLACK).clamp(TOMBSTONE_TTL, MAX_TOMBSTONE_TTL)
+}
+
 /// Adds the row for a version.
-pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: LogTime, is_being_filled: bool) {
+pub(super) fn store(
+    rows: &mut ChangeWriter,
+    id: &str,
+    version: &Version,
+    head: &EpochHead,
+    schema: &Schema,
+    is_being_filled: bool,
+) {
     rows.row(version.seq);
     rows.term(id.as_bytes(), 1);
     rows.number(VERSION, version.stamp.number as i64);
@@ -127,9 +146,9 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
             rows.blob(source);
         }
         None => {
-            let until = now + TOMBSTONE_TTL;
+            let until = head.time + tombstone_ttl(schema, head.cluster_version.0);
             rows.number(DELETED_UNTIL, until.0 as i64);
-            rows.expires(if is_being_filled { now + Fill::DELETIONS_KEPT } else { until });
+            rows.expires(if is_being_filled { until.max(head.time + Fill::DELETIONS_KEPT) } else { until });
         }
     }
 }

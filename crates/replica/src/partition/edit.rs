@@ -431,7 +431,7 @@ impl<'a> Edit<'a> {
             self.documents.kill(seq);
         }
         let version = Version { seq, kept_seq, stamp, cost, routing, source };
-        store(&mut self.documents, id, &version, self.head.time, filling.is_some());
+        store(&mut self.documents, id, &version, self.head, schema, filling.is_some());
         if self.is_needed_again {
             self.written.insert(id, version);
         }
