@@ -34,6 +34,9 @@ made a larger slice. It waited for the step's whole 10 minutes, and the brake an
 **The fix.** A batch ends before any of its slices would be large. One that still finds no room, for a large document, gives up after 7 s in which no other batch of its step has been written. The failed step's bookmark then asks for the longest delay.
 The task fails if that goes on for 10 minutes. On the tests' build and a busy machine the script switched after 30 s. With 20 more documents of 200 KB it took 120 s, and 34 of 2,893 bulks got a 429.
 
+**Attacked.** An independent test of that fix flooded another index, and every write to the quiet source then took a second, for nothing. So a stalled step now asks for the delay only if more changes have gathered than
+one step follows, and otherwise lifts it (`switch_brakes_an_innocent_index.py`).
+
 **What was rejected.** A turn for large slices at the throttle would weaken the bound on memory, since an epoch with one does not count against small slices.
 
 **The tests.** `a_switch_ends_though_small_edits_leave_no_room_for_its_large_documents` and its neighbours in `crates/jobs/tests/live.rs`, and the script.

@@ -7,7 +7,7 @@ use epochal_sim::Condition;
 use futures::future::{join, join_all, join3};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const DOCUMENTS: usize = 150;
 
@@ -122,7 +122,10 @@ fn switch_beside_a_flood(of_index: &str, clients: usize, photo_bytes: usize, can
             let line = "POST /_reindex/_switch?wait_for_completion=false";
             let (_, task) = rig.send(1, line, None, &body.to_string()).await.unwrap();
             if cancels {
-                sleep(5 * SECOND).await;
+                sleep(20 * SECOND).await;
+                let began = Instant::now();
+                rig.send(2, "PUT /shop/_doc/late", None, "{}").await;
+                assert!(of_index == "shop" || began.elapsed() < SECOND, "{:?}", began.elapsed());
                 rig.must("POST /_tasks/_cancel", "").await;
             }
             let done = rig.wait_for(&task).await;
@@ -140,6 +143,11 @@ fn switch_beside_a_flood(of_index: &str, clients: usize, photo_bytes: usize, can
 #[test]
 fn a_switch_ends_though_small_edits_leave_no_room_for_its_large_documents() {
     switch_beside_a_flood("shop", 30, 100_000, false);
+}
+
+#[test]
+fn a_switch_does_not_slow_its_source_if_another_index_takes_the_room() {
+    switch_beside_a_flood("other", 30, 100_000, true);
 }
 
 /// So many clients take all of the rate even when they are slowed down.

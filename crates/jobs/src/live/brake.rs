@@ -28,12 +28,17 @@ impl Brake {
         } else if may_ease {
             self.delay = former.saturating_sub(LEAST_DELAY);
         }
-        (former + self.delay > Duration::ZERO).then_some(self.delay)
+        self.to_ask_for(former)
     }
 
-    /// Takes note of a step that found no room for its writes, and gives the delay to ask for.
-    pub fn after_stall(&mut self) -> Duration {
-        (self.swamped_for, self.delay) = (2 * GRACE, MOST_DELAY);
-        self.delay
+    /// The same for a step that found no room for its writes. Unless its source is busy, other indexes have taken that.
+    pub fn after_stall(&mut self, is_busy: bool) -> Option<Duration> {
+        let former = self.delay;
+        *self = if is_busy { Brake { swamped_for: 2 * GRACE, delay: MOST_DELAY } } else { Brake::default() };
+        self.to_ask_for(former)
+    }
+
+    fn to_ask_for(&self, former: Duration) -> Option<Duration> {
+        (former + self.delay > Duration::ZERO).then_some(self.delay)
     }
 }

@@ -186,9 +186,7 @@ pub async fn step(
     created: &AtomicU64,
 ) -> Result<Copied> {
     let account = step.request().account.part();
-    let memory = step.gateway().memory() / 256;
-    let (from, slice, max_bytes) = (*position, ChangeSlice::WHOLE, MAX_CHANGE_BYTES.min(memory));
-    let wanted = WantedChanges { index: indexes.source.1, from, slice, max_count: usize::MAX, max_bytes };
+    let (memory, wanted) = (memory_of(step), changes_of(step, indexes, *position));
     // The rate limits what is written.
     let ahead = scan.as_deref().and_then(Scan::ahead);
     let unscanned = ahead.as_ref().or(scan.as_deref().filter(|_| step.is_within_rate()));
@@ -243,6 +241,23 @@ pub async fn step(
         *scan = passed;
     }
     Ok(Copied { changes: changes_read, has_caught_up: !has_more })
+}
+
+fn memory_of(step: &Step) -> usize {
+    step.gateway().memory() / 256
+}
+
+fn changes_of(step: &Step, indexes: &Indexes, from: ChangePosition) -> WantedChanges {
+    let (slice, max_bytes) = (ChangeSlice::WHOLE, MAX_CHANGE_BYTES.min(memory_of(step)));
+    WantedChanges { index: indexes.source.1, from, slice, max_count: usize::MAX, max_bytes }
+}
+
+/// Whether more have gathered than one step follows. `None` if they cannot be read now.
+pub async fn has_many_changes(step: &Step, indexes: &Indexes, from: ChangePosition) -> Option<bool> {
+    let (account, wanted) = (step.request().account.part(), changes_of(step, indexes, from));
+    let read = |reader: Reader| async move { Ok(reader.changes(wanted).await?.has_more) };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
+    Some(step.gateway().read_for(&account, options, read).await.ok()?.value)
 }
 
 /// Replaces some more of the destination's documents and deletes with deletes of the version 0. Returns the rest of them, and

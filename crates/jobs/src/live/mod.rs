@@ -265,8 +265,10 @@ impl Job for LiveReindex {
         if began.elapsed() >= WAIT_OF_A_MIRROR && copied.as_ref().is_err_and(|failure| failure.status == 429) {
             if self.stalled_since.get_or_insert(began).elapsed() > PATIENCE {
                 return Ok(copied.err().map(|failure| self.fail(step, progress, failure)));
-            } else if is_at_9 {
-                step.ask_for(JobEffect::SlowWrites(source, self.brake.after_stall()));
+            }
+            let is_busy = copy::has_many_changes(step, &progress.indexes, progress.position).await;
+            if let Some(delay) = is_busy.and_then(|it| self.brake.after_stall(it)).filter(|_| is_at_9) {
+                step.ask_for(JobEffect::SlowWrites(source, delay));
             }
         }
         let Copied { changes, has_caught_up } = copied?;
