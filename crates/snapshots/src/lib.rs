@@ -31,7 +31,9 @@ mod store;
 mod supervisor;
 
 pub use endpoints::Snapshots;
-pub use mappings::{last_settings, restore_rules, saved_aliases, suspend_limits, suspend_rules, without_late_options};
+pub use mappings::{
+    last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules, with_first_options,
+};
 pub use restore::{ONLY_ADDS_HEADER, is_saved_template};
 pub use s3::CheckedClient;
 pub use settings::{S3Client, Settings};

@@ -66,30 +66,38 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
 
 const CHILDREN: [&str; 2] = ["properties", "fields"];
 
-/// A mapping without the `index_options` that the fields of a saved definition got later. A field that is made with them
-/// counts its lengths otherwise, so they are added only once all fields are there.
-pub fn without_late_options(mut mapping: Json, definition: &Json) -> Json {
-    fn strip(parent: &mut Json, prefix: &str, late: &BTreeSet<&str>) {
+/// A mapping with the `index_options` that the fields of a saved definition were made with. Those decide for good how a field
+/// counts its lengths, so it must be made with them again, and then be given its own.
+pub fn with_first_options(mut mapping: Json, definition: &Json) -> Json {
+    fn undo(parent: &mut Json, prefix: &str, late: &BTreeSet<&str>) {
         for key in CHILDREN {
             for (name, child) in parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flatten() {
                 let name = format!("{prefix}{name}");
-                if let Some(field) = child.as_object_mut().filter(|_| late.contains(&*name)) {
-                    field.remove("index_options");
+                if let Some(field) = child.as_object_mut().filter(|_| late.contains(&*name))
+                    && field.remove("index_options").is_none()
+                {
+                    field.insert("index_options".into(), "docs".into());
                 }
-                strip(child, &(name + "."), late);
+                undo(child, &(name + "."), late);
             }
         }
     }
-    strip(&mut mapping, "", &names(&definition[LATE_INDEX_OPTIONS]).collect());
+    undo(&mut mapping, "", &names(&definition[LATE_INDEX_OPTIONS]).collect());
     mapping
 }
 
-/// The aliases for the fill of a saved index. If it was unfinished and reserved some, those are its fill's, which must then be
-/// abandoned and not finished. The second are then the aliases that it had, which it must be given before.
-pub fn saved_aliases(definition: &Json) -> (Map<String, Json>, Option<Map<String, Json>>) {
-    let given = definition["aliases"].as_object().cloned().unwrap_or_default();
-    let reserved = Map::from_iter(reserved_aliases(definition).map(|name| (name, json!({}))));
-    if reserved.is_empty() { (given, None) } else { (reserved, Some(given)) }
+/// The aliases for the fill of a saved index.
+pub fn saved_aliases(definition: &Json) -> Map<String, Json> {
+    match only_reserves(definition) {
+        true => reserved_aliases(definition).map(|name| (name, json!({}))).collect(),
+        false => definition["aliases"].as_object().cloned().unwrap_or_default(),
+    }
+}
+
+/// Whether those are names that an unfinished index had reserved, so that its fill must be abandoned and not finished.
+/// A fill gives all of its aliases or none, and those that the index had matter more.
+pub fn only_reserves(definition: &Json) -> bool {
+    reserved_aliases(definition).next().is_some() && definition["aliases"].as_object().is_none_or(Map::is_empty)
 }
 
 pub fn reserved_aliases(definition: &Json) -> impl Iterator<Item = String> {

@@ -24,7 +24,7 @@ const STANDSTILL_PREFIX: &str = "at-";
 pub const SETTINGS_LEFT_BEHIND: [&str; 6] =
     ["blocks", "creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
 
-/// In a saved definition, these list the names that its fill reserves, and the fields that were given their `index_options`
+/// In a saved definition, these list the names that its fill reserves, and the fields whose `index_options` were changed
 /// after they were made. Few have either, and earlier releases pass over both.
 pub const RESERVED_ALIASES: &str = "reserved_aliases";
 pub const LATE_INDEX_OPTIONS: &str = "late_index_options";
@@ -135,7 +135,7 @@ pub fn definition<'a>(
     if let Some(names) = reserved.get(&index.id) {
         definition[RESERVED_ALIASES] = json!(names);
     }
-    let is_late = |it: &&Field| it.has(&FieldOption::NoFrequencies) && !it.has(&FieldOption::CountsDistinctWords);
+    let is_late = |it: &&Field| it.has(&FieldOption::NoFrequencies) != it.has(&FieldOption::CountsDistinctWords);
     let late = Vec::from_iter(index.schema.fields.iter().filter(is_late).map(|field| &field.name));
     if !late.is_empty() {
         definition[LATE_INDEX_OPTIONS] = json!(late);

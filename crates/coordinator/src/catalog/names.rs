@@ -524,11 +524,6 @@ impl Catalog {
 
     /// At least one. They ascend, as entries do.
     fn ids_fitting(&self, pattern: &str, version: ClusterVersion) -> Result<Vec<IndexId>, Error> {
-        if version >= ClusterVersion::V9
-            && let Some(entry) = self.entry_filled_as(pattern, LATEST)
-        {
-            return Ok(vec![entry.index.id]);
-        }
         let prepared = Pattern::new(pattern);
         let mut ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
         if version >= ClusterVersion::V9 && pattern.contains('*') {

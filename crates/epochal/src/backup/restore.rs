@@ -11,7 +11,8 @@ use epochal_api::shared::SAVED_RULES_HEADER;
 use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES};
 use epochal_model::{FillPhase, Pattern};
 use epochal_snapshots::{
-    is_saved_template, last_settings, restore_rules, saved_aliases, suspend_limits, suspend_rules, without_late_options,
+    is_saved_template, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules,
+    with_first_options,
 };
 use indicatif::ProgressBar;
 use serde::Deserialize;
@@ -128,7 +129,7 @@ fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()
 /// A restore never mixes with what is there.
 fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     let aliases = Vec::from_iter(manifest.indexes.values().map(|index| saved_aliases(&index.definition)));
-    let aliases = aliases.iter().flat_map(|(of_fill, given)| given.iter().chain([of_fill])).flat_map(|it| it.keys());
+    let aliases = aliases.iter().flat_map(|it| it.keys());
     for name in manifest.indexes.keys().chain(aliases) {
         ensure!(
             !gateways.has_index(name)?,
@@ -201,20 +202,13 @@ fn restore(
         for (place, (number, mapping, phase)) in mappings(index).enumerate() {
             if place > 0 {
                 progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
-                set_mapping(gateways, job, own, &mapping, phase)?;
+                add_fields(gateways, job, own, index, &mapping, phase)?;
             }
             let loader = Loader::filling(gateways, own, number, progress).of_backup();
             for file in files {
                 archive.read(file, |file| loader.load(&mut Lines::new(text_of(progress.wrap_read(file))?)))?;
             }
             arrived += loader.loaded() + loader.superseded();
-        }
-        if definition.get(LATE_INDEX_OPTIONS).is_some() {
-            let (mapping, phase) = last_mapping(index);
-            set_mapping(gateways, job, own, &mapping, phase)?;
-        }
-        for (alias, options) in saved_aliases(definition).1.iter().flatten() {
-            own.ask(gateways, "PUT", &format!("_alias/{}", segment(alias)), &options.to_string())?;
         }
         if index.is_unfinished {
             own.stays_unfinished = true;
@@ -231,7 +225,7 @@ fn restore(
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));
     // Last, so that clients who go by an alias never see part of an index.
-    let ending = manifest.indexes.values().zip(&made).filter(|(index, _)| saved_aliases(&index.definition).1.is_none());
+    let ending = manifest.indexes.values().zip(&made).filter(|(index, _)| !only_reserves(&index.definition));
     let ending = Vec::from_iter(ending.map(|(_, own)| own));
     finish(gateways, &ending, true)?;
     if ending.len() < made.len() {
@@ -246,6 +240,21 @@ pub fn put_rules_back(gateways: &mut Gateways, job: &mut Job, own: &mut OwnIndex
         return Ok(());
     }
     set_mapping(gateways, job, own, &restore_rules(mappings), FillPhase::Open)
+}
+
+/// Gives an index that is closed to clients one of its [`mappings`].
+fn add_fields(
+    gateways: &mut Gateways,
+    job: &mut Job,
+    own: &mut OwnIndex,
+    index: &SavedIndex,
+    mapping: &Value,
+    phase: FillPhase,
+) -> Result<()> {
+    if index.definition.get(LATE_INDEX_OPTIONS).is_some() {
+        set_mapping(gateways, job, own, &with_first_options(mapping.clone(), &index.definition), FillPhase::Closed)?;
+    }
+    set_mapping(gateways, job, own, mapping, phase)
 }
 
 fn set_mapping(
@@ -264,24 +273,19 @@ fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex
     let (settings, _) = suspend_limits(&index.definition);
     let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
     let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
-    let (aliases, _) = saved_aliases(&index.definition);
+    let aliases = saved_aliases(&index.definition);
     let mut own = job.create(gateways, name, blank, aliases, FillPhase::Closed)?;
     // At once, since clients can write nothing until then.
-    set_mapping(gateways, job, &mut own, &mapping, phase)?;
+    add_fields(gateways, job, &mut own, index, &mapping, phase)?;
     Ok(own)
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
 fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value, FillPhase)> {
-    let (last, phase) = last_mapping(index);
+    let (last, phase) = suspend_rules(&index.definition["mappings"]);
     // Under these, a client's document could miss a multi-field, a `null_value`, or a field of the one that it patches.
     let earlier =
         index.earlier_mappings.iter().map(|(&number, it)| (Some(number), suspend_rules(it).0, FillPhase::Closed));
-    let all = earlier.chain([(None, last, phase)]);
-    all.map(|(number, mapping, phase)| (number, without_late_options(mapping, &index.definition), phase))
-}
-
-fn last_mapping(index: &SavedIndex) -> (Value, FillPhase) {
-    let (mapping, phase) = suspend_rules(&index.definition["mappings"]);
-    (mapping, if index.is_unfinished { FillPhase::RulesSuspended } else { phase })
+    let phase = if index.is_unfinished { FillPhase::RulesSuspended } else { phase };
+    earlier.chain([(None, last, phase)])
 }

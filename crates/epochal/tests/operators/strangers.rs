@@ -339,6 +339,34 @@ fn an_index_that_is_backed_up_during_a_copy_is_restored_as_unfinished() {
     target.put("/whole/_doc/new", json!({"colour": "red"})).ok();
 }
 
+#[test]
+fn a_restore_loads_under_the_saved_mapping_and_gives_no_alias_before_its_end() {
+    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
+    let client = server.client();
+    let run = |command, url: &str| epochal().arg(command).arg(dir.path()).args(["--url", url]).output().unwrap();
+    let fill = json!({"token": "fill:1-1", "phase": "rules_suspended", "aliases": {"live": {}}});
+    client.put("/part", json!({"mappings": {"dynamic": false}, "fill": fill})).ok();
+    client.put("/part/_alias/live", json!({})).ok();
+    client.put("/shop", json!({"mappings": {"properties": {"title": {"type": "text"}}}})).ok();
+    client.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+    client.put("/shop/_mapping", json!({"properties": {"title": {"type": "text", "index_options": "docs"}}})).ok();
+    stdout(run("backup", &client.url));
+    ["/part", "/shop"].iter().for_each(|index| _ = client.delete(index).ok());
+
+    let seen = OnceLock::new();
+    let look = |path: &str| {
+        if path.starts_with("/shop/_bulk") {
+            seen.get_or_init(|| {
+                (client.get("/shop/_mapping").text.contains("docs"), client.get("/live/_count").status)
+            });
+        }
+        Fate::Pass
+    };
+    stdout(through(&client, look, |url| run("restore", url)));
+    assert_eq!(seen.get(), Some(&(true, 404)));
+    client.get("/live/_count").ok();
+}
+
 /// Restores and copies one index, and has something happen before each request in turn, until the command makes fewer.
 /// `check` is told whether the command succeeded.
 fn before_each_request(happen: impl Fn(&Client, bool) -> Fate + Sync, check: impl Fn(&Client, bool)) {

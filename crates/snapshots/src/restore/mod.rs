@@ -14,8 +14,8 @@ pub use global_state::is_saved_template;
 use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{
-    has_only_grown, in_terms_of, last_settings, restore_rules, saved_aliases, suspend_limits, suspend_rules,
-    without_late_options,
+    has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits,
+    suspend_rules, with_first_options,
 };
 use crate::repository::{Repository, names_in};
 use crate::segments::fresh;
@@ -34,7 +34,7 @@ use epochal_platform::Task;
 use moment::{Moment, Origin};
 use regex::Regex;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -249,7 +249,7 @@ impl Job for Restore {
                 next.map_or(Phase::Closing(0), |(after, _)| Phase::Replaying(after))
             }
             Phase::Closing(place) if place < progress.count => {
-                close(step, self, &plan, place).await.map(|()| Phase::Closing(place + 1))?
+                close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
             }
             Phase::Closing(_) if !self.has_global_state => Phase::Revealing,
             Phase::Closing(_) => 'global: {
@@ -332,7 +332,7 @@ impl Restore {
         let manifest = manifest.filter(|it| it.head.uuid == origin.uuid).ok_or_else(deleted)?;
         let definitions = Definitions::at(&store, origin.epoch, &origin.definitions, &origin.replaced).await?;
         let chosen = self.choose(&definitions, self.ignores_missing)?;
-        let reserves = |it: &Definition| it.is_unfinished && it.json().is_ok_and(|it| saved_aliases(&it).1.is_some());
+        let reserves = |it: &Definition| it.is_unfinished && it.json().is_ok_and(|it| only_reserves(&it));
         let reserving = (0..chosen.len()).filter(|&place| reserves(&chosen[place].1)).collect();
         Ok(Plan {
             store,
@@ -379,17 +379,13 @@ impl Restore {
         }
         let definition = definition.json()?;
         let (settings, _) = suspend_limits(&definition);
-        let aliases = self.renamed(saved_aliases(&definition).0);
+        let saved = saved_aliases(&definition).into_iter();
+        let aliases = Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(&name), it))));
         let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
         let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
         let created = send(step, &format!("/{}?ignore_templates", segment(name)), &blank).await;
         // An earlier try may have come first after all.
         look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
-    }
-
-    /// Those of some aliases that are wanted, by their new names.
-    fn renamed(&self, aliases: Map<String, Json>) -> Map<String, Json> {
-        aliases.into_iter().filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(&name), it))).collect()
     }
 
     fn give_up(&self, progress: &Progress, failure: Failure) -> Stage<Progress> {
@@ -448,7 +444,7 @@ impl Plan {
         if self.mappings.get(&place) != Some(mapping) {
             let path = format!("/{}/_mapping", self.token(place));
             let definition = self.chosen[place].1.json()?;
-            let given = without_late_options(in_terms_of(&definition["mappings"], mapping), &definition);
+            let given = with_first_options(in_terms_of(&definition["mappings"], mapping), &definition);
             send(step, &path, &suspend_rules(&given).0).await?;
             self.mappings.insert(place, mapping.clone());
         }
@@ -509,7 +505,7 @@ async fn renew(gateway: Gateway, job: u64) {
     }
 }
 
-async fn close(step: &Step, restore: &Restore, plan: &Plan, place: usize) -> Result<()> {
+async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     let (token, saved) = (last(plan.token(place)), &plan.chosen[place].1);
     let look = |reader: Reader| async move {
         Ok(reader.index(&token.to_string()).is_ok_and(|index| index.schema.write_block().is_some()))
@@ -524,14 +520,11 @@ async fn close(step: &Step, restore: &Restore, plan: &Plan, place: usize) -> Res
     let definition = saved.json()?;
     let mappings = &definition["mappings"];
     if definition.get(LATE_INDEX_OPTIONS).is_some() {
-        let all_fields = without_late_options(suspend_rules(mappings).0, &definition);
+        let all_fields = with_first_options(suspend_rules(mappings).0, &definition);
         send(step, &format!("/{token}/_mapping"), &all_fields).await?;
     }
     let mappings = if saved.is_unfinished { suspend_rules(mappings).0 } else { restore_rules(mappings) };
     send(step, &format!("/{token}/_mapping"), &mappings).await?;
-    for (alias, options) in restore.renamed(saved_aliases(&definition).1.unwrap_or_default()) {
-        send(step, &format!("/{token}/_alias/{}", segment(&alias)), &options).await?;
-    }
     for settings in last_settings(&definition, &saved.write_blocks) {
         send(step, &format!("/{token}/_settings"), &settings).await?;
     }

@@ -226,11 +226,12 @@ fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
             "typed": {"type": "search_as_you_type", "index_options": options},
             "part": {"type": "nested", "properties": {"title": text}},
             "always": {"type": "text", "index_options": "docs"},
+            "back": {"type": "text", "index_options": if options == "docs" { "positions" } else { "docs" }},
         })
     };
     let write = |client: &Client, index: &str| {
         for (id, it) in ["oak oak oak oak elm", "oak oak elm ash"].iter().enumerate() {
-            let document = json!({"title": it, "typed": it, "part": {"title": it}, "always": it});
+            let document = json!({"title": it, "typed": it, "part": {"title": it}, "always": it, "back": it});
             client.put(&format!("/{index}/_doc/{id}"), document).ok();
         }
     };
@@ -246,7 +247,7 @@ fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
     assert_all_restores_keep(fill, |client| {
         write(client, "empty");
         let oaks = |field: &str| json!({"match": {field: "oak oak"}});
-        let mut queries = ["title", "title.again", "typed", "typed._2gram", "always"].map(oaks).to_vec();
+        let mut queries = ["title", "title.again", "typed", "typed._2gram", "always", "back"].map(oaks).to_vec();
         queries.push(json!({"nested": {"path": "part", "query": oaks("part.title")}}));
         let scores = |query: Value| {
             let path = |index| format!("/{index}/_search?filter_path=hits.hits._score");
@@ -259,14 +260,11 @@ fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
 }
 
 #[test]
-fn an_unfinished_index_keeps_the_aliases_that_it_has_and_those_that_it_reserves() {
+fn an_unfinished_index_keeps_the_aliases_that_it_reserves() {
     let fill = |client: &Client| {
-        let fill = json!({"token": "fill:1-1", "phase": "rules_suspended", "aliases": {"both": {}, "reserved": {}}});
+        let fill = json!({"token": "fill:1-1", "phase": "rules_suspended", "aliases": {"reserved": {}}});
         client.put("/shop", json!({"mappings": {"dynamic": false}, "fill": fill})).ok();
         client.post("/_epochal/fills", json!({"abandon": {"job": "1"}})).ok();
-        for alias in ["both", "given"] {
-            client.put(&format!("/shop/_alias/{alias}"), json!({"is_write_index": true, "routing": "7"})).ok();
-        }
     };
     assert_all_restores_keep(fill, |client| {
         client.put("/reserved/_doc/1", json!({})).expect(400);
