@@ -11,3 +11,7 @@ Before version 9 they get a warning, since an older build would refuse every num
 **The test** is `a_template_without_a_type_gives_the_options_of_texts_to_its_texts_alone`.
 
 **What it cost.** Nothing. A template that was stored earlier has to be put again.
+
+**Attacked.** The first form left the options out at every cluster version, in the belief that no older template had them. But `bb576157` keeps a value that it does not know, such as `"norms": {"enabled": false}`.
+An independent test so had replicas of the two builds give a script different errors, which stopped all writes while the third was down: `mixed_replicas_disagree_on_a_template.py`.
+The rule now waits for version 9, and the test is `before_version_9_a_template_gives_just_what_it_spells_out`.

@@ -129,7 +129,7 @@ impl Templates {
         let name = String::from_iter(name.chars().take(MAX_NAME_CHARS));
         let dynamic_type = usual["type"].as_str().unwrap_or_default();
         let mut mapping = template.mapping.clone();
-        if dynamic_type != "text" {
+        if dynamic_type != "text" && self.version >= ClusterVersion::V9 {
             remove_options_of_texts(&mut mapping);
         }
         let mut definition =
@@ -207,5 +207,18 @@ fn check(schema: &Schema, template: &Json) -> Result<(), Error> {
     match as_object(definition, "mapping")?.get("type").filter(|given| *given != "{dynamic_type}") {
         Some(_) => add_properties(&mut crate::mapping::emptied(schema), "", &json!({"template": definition})),
         None => Ok(()),
+    }
+}
+
+#[test]
+fn before_version_9_a_template_gives_just_what_it_spells_out() {
+    let mapping = json!({"norms": "no", "store": true});
+    let schema = Schema { templates: vec![json!({"all": {"mapping": mapping}}).to_string()], ..Schema::default() };
+    for version in [ClusterVersion::V7, ClusterVersion::V8] {
+        for kind in ["long", "date", "object"] {
+            let usual = json!({"type": kind, "format": "yyyy"});
+            let definition = Templates::of(version, &schema).unwrap().definition("it", kind, &usual);
+            assert_eq!(definition, Some(json!({"norms": "no", "store": true, "type": kind})));
+        }
     }
 }
