@@ -32,7 +32,7 @@ On one core, the script's task had stood at half of its documents for over a min
 made a larger slice. It waited for the step's whole 10 minutes, and the brake and a cancel act only between steps.
 
 **The fix.** A batch ends before any of its slices would be large. One that still finds no room, for a large document, gives up after 7 s in which no other batch of its step has been written. The failed step's bookmark then asks for the longest delay.
-The task fails if that goes on for 10 minutes. On the tests' build and a busy machine the script switched after 30 s. With 20 more documents of 200 KB it took 120 s, and 34 of 2,893 bulks got a 429.
+The task fails if that goes on for 10 minutes. On the tests' build and a busy machine the script switched after 30 s, and on a release build after 60 s. With 20 more documents of 200 KB it took 120 s, and 34 of 2,893 bulks got a 429; in a later run 90 s, and 271 of 2,435.
 
 **Attacked.** An independent test of that fix flooded another index, and every write to the quiet source then took a second, for nothing. So a stalled step now asks for the delay only if more changes have gathered than
 one step follows, and otherwise lifts it (`switch_brakes_an_innocent_index.py`).

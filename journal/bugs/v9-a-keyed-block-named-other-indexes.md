@@ -8,6 +8,9 @@ After a delete it named none, and a pattern named indexes that were made since. 
 **The fix.** Before it proposes the change, a copy keeps its names in a bookmark, under a key that is derived from the request's. A later copy with other names replaces them only if the change has not been decided (`Request::names_to_report`).
 Two copies that run at the same moment, on either side of a change of the alias, can still both be given the names of the one that came second.
 
+**Attacked.** An independent test of that fix used up an application's receipts with 100 keyed blocks of 200 long names (`keyed_blocks_use_up_the_receipts.py`). So a list of over 1 KB is not kept,
+and the retries of such a request still name the indexes that they find.
+
 **What was rejected.** `Request::first_choice`, which serves `_cancel`, takes the request's own key. A gateway of the last release would take that bookmark for the change, and acknowledge a block that was never set.
 And after a 503, a retry would block the index that the name once meant.
 

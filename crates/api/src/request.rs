@@ -20,6 +20,8 @@ use tokio::time::Instant;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A write has a second more by default for each so many bytes.
 const BYTES_FOR_A_SECOND: usize = 4 << 20;
+/// An application's receipts share some megabytes, so a longer list of names is not kept for retries.
+const MAX_BYTES_OF_KEPT_NAMES: usize = 1 << 10;
 const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// The most of a timeout that is kept back for writing the answer.
 const TIME_TO_REPLY: Duration = Duration::from_millis(10);
@@ -219,13 +221,14 @@ impl<'a> Request<'a> {
         let Some(whole) = key else { return Ok(own) };
         let Request { gateway, deadline, .. } = self;
         let (key, state) = (self.derive_key(whole, "names"), serde_json::to_vec(&own).expect("names serialize"));
+        let state = if state.len() > MAX_BYTES_OF_KEPT_NAMES { Vec::new() } else { state };
         let mut kept =
             gateway.bookmark(Bookmark { state: state.clone(), ..Bookmark::default() }, key, deadline.left()).await?;
         while kept.state != state && !gateway.is_decided(whole, deadline.left()).await? {
             let next = Bookmark { step: kept.step + 1, state: state.clone(), ..kept };
             kept = gateway.bookmark(next, key, deadline.left()).await?;
         }
-        serde_json::from_slice(&kept.state).map_err(|_| Failure::panic())
+        if kept.state.is_empty() { Ok(own) } else { serde_json::from_slice(&kept.state).map_err(|_| Failure::panic()) }
     }
 }
 
