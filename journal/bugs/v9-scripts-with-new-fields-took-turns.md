@@ -29,3 +29,8 @@ Such a request may wait at its gateway for the batch before it, for half a secon
 
 An independent test sent a few keyed requests to two gateways each: `second_copy_breaks_up_a_team.py`. A team with one retry broke up altogether, and its members defeated each other as before.
 Their keys are now looked up, which takes an epoch, and only the retries leave. The test is `second_copies_of_some_requests_get_no_other_writer_of_their_document_refused`.
+
+## What is left
+
+A mix of scripts, patches and writes that fail is still refused in part: `mixed_writes_with_new_fields_are_refused.py`. In one run of each, 249 of its 630 writes got a 429 on a debug build. Before this fix 353 were refused or timed out, and 56 on `bb576157`.
+By reading, those who leave a team take turns of their own. To put them back in a lane was not tried.
