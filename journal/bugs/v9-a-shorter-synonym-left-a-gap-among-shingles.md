@@ -10,5 +10,5 @@
 
 **The test.** `the_end_of_a_shorter_synonym_leaves_no_gap_among_shingles`. The fix costs nothing.
 
-**What is still open.** Of 5,000 searches of such fields that were full of synonyms and stop words, 211 differed from OpenSearch before these two fixes, and 104 do now. Many are OpenSearch's own misses.
-But the shingles of all readings share one row of positions, so a phrase can need one that only a longer reading has: `testing/reproducers/phrase_on_shingles_mixes_synonyms_of_several_lengths.py`. A phrase for each reading has not been tried.
+**What was left.** Of 5,000 searches of such fields that were full of synonyms and stop words, 211 differed from OpenSearch before these two fixes, and 104 do now. Many are OpenSearch's own misses.
+But the shingles of all readings share one row of positions, so a phrase can need one that only a longer reading has: `testing/reproducers/phrase_on_shingles_mixes_synonyms_of_several_lengths.py`. [A phrase for each reading](v9-a-phrase-of-shingles-mixed-its-readings.md) has mended that.

@@ -180,12 +180,34 @@ impl<'a> Compiler<'a> {
         let analyzer = self.analyzer_for(field, wanted)?;
         let query = self.analyzed(field, analyzer, &text, wanted)?;
         let query = self.or_at_the_end(query, analyzer, &text, wanted)?;
+        let query = self.or_in_any_reading(query, field, analyzer, &text, wanted)?;
         // In an older field, a document's shingles join even the words that its analyzer has added. They may be of either kind.
         let Some(other) = analyzer.following_readings() else { return Ok(query) };
         Ok(match self.analyzed(field, other, &text, wanted)? {
             other if other == query || other == wanted.without_words() => query,
             other => Query::Best(vec![query, other], 0.0),
         })
+    }
+
+    /// With synonyms of several words, the shingles of each reading are a phrase of their own. If the readings are many,
+    /// the field of the single words stands in, where one phrase holds them all.
+    fn or_in_any_reading(
+        &mut self,
+        query: Query,
+        field: FieldId,
+        analyzer: Analyzer,
+        text: &str,
+        wanted: &Wanted,
+    ) -> Result<Query> {
+        if !(matches!(wanted.manner, Manner::Phrase | Manner::PhraseAsTyped) && analyzer.mixes_readings()) {
+            return Ok(query);
+        }
+        let other = match self.analyze(|cost| analyzer.shingles_of_each_way(text, MAX_WORDS, cost))? {
+            Some(stretches) if stretches.is_empty() => return Ok(query),
+            Some(stretches) => self.of_stretches(field, analyzer, text, Some(stretches), wanted)?,
+            None => self.in_text(self.schema.shingle_fields(self.schema.field(field))[0], text.into(), wanted)?,
+        };
+        Ok(if other == query { query } else { Query::Best(vec![query, other], 0.0) })
     }
 
     /// If the unfinished last shingle of a phrase ends in the gap of a stop word, the end of a document fills that too.
@@ -213,6 +235,17 @@ impl<'a> Compiler<'a> {
 
     fn analyzed(&mut self, field: FieldId, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
         let stretches = self.stretches(analyzer, text, wanted)?;
+        self.of_stretches(field, analyzer, text, stretches, wanted)
+    }
+
+    fn of_stretches(
+        &mut self,
+        field: FieldId,
+        analyzer: Analyzer,
+        text: &str,
+        stretches: Option<Vec<Stretch>>,
+        wanted: &Wanted,
+    ) -> Result<Query> {
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
         // A filter can make words far longer than the text, and each is copied as a keyword is.

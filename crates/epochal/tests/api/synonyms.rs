@@ -124,6 +124,22 @@ fn the_end_of_a_shorter_synonym_leaves_no_gap_among_shingles() {
     assert_eq!(found(&server.client(), "match_phrase_prefix", "._2gram", json!("the big apple")), ["the big apple"]);
 }
 
+/// These are the hits that the field itself gives, but for texts that are too short. OpenSearch also finds parts of a phrase.
+#[test]
+fn a_phrase_of_shingles_finds_each_reading_whatever_its_length() {
+    let server = Server::start();
+    let field = json!({"type": "search_as_you_type", "analyzer": "standard", "search_analyzer": "graph"});
+    let many = "new york sofa nightstand retinol rockers";
+    load(&server.client(), field, &["new york tv", "the big apple tv", "the big apple", "new york oak tv", many]);
+    for (kind, suffix) in
+        ["match_phrase", "match_phrase_prefix"].into_iter().flat_map(|it| [(it, "._2gram"), (it, "._3gram")])
+    {
+        let found = |text| found(&server.client(), kind, suffix, json!(text));
+        assert_eq!(found("new york tv"), ["new york tv", "the big apple tv"], "{kind} {suffix}");
+        assert_eq!(found("the big apple couch bedside table vitamin a the who"), [many], "{kind} {suffix}");
+    }
+}
+
 /// Here the first of each two answers is that of `bb576157`.
 #[test]
 fn an_epoch_from_before_version_9_keeps_the_answers_that_an_older_gateway_gives() {

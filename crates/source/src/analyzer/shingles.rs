@@ -2,12 +2,15 @@
 
 use super::filters::Run;
 use super::tokenizers::ADDED_WORD_COST;
-use super::{Sink, Source, Token, TokenType};
-use epochal_model::Error;
+use super::{Analyzer, Purpose, Sink, Source, Token, TokenType, synonyms};
+use epochal_model::cost::CostMeter;
+use epochal_model::{Error, Reading, Stretch, WordFilter};
 use std::collections::BTreeMap;
 
 /// So a document of an older field, which has a shingle for each word, can still be restored into a new one.
 const MANY_WAYS: usize = 27;
+/// Each synonym multiplies the ways through a phrase, and each of their words is a clause of the search.
+const MAX_WORDS_OF_WAYS: usize = 64;
 
 /// What becomes of the shingles that would begin with the gap of a stop word.
 #[derive(Clone, Copy, PartialEq)]
@@ -95,4 +98,45 @@ impl Run<'_> {
         }
         Ok(positions)
     }
+}
+
+impl Analyzer<'_> {
+    /// Whether readings of different lengths may share the positions of its shingles. A phrase of those then needs
+    /// shingles that only the longest reading has.
+    pub fn mixes_readings(self) -> bool {
+        self.shingles > 0 && !self.is_before_9 && self.filters.iter().any(|it| matches!(it, WordFilter::Synonyms(_)))
+    }
+
+    /// A phrase that fits the shingles of any one way through a whole text. It is empty if no synonym has several words,
+    /// and `None` if the text has more than `most` words, or its ways are too many or too costly.
+    pub fn shingles_of_each_way(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
+        let words = Analyzer { shingles: 0, ..self }.stretches_within(text, most, Purpose::Phrase, meter)?;
+        if words.iter().flatten().all(|reading| reading.len() == 1) {
+            return Some(Vec::new());
+        }
+        let mut ways = vec![Reading::new()];
+        for stretch in &words {
+            let mut left = MAX_WORDS_OF_WAYS;
+            for way in std::mem::take(&mut ways) {
+                for reading in stretch {
+                    left = left.checked_sub(way.len() + reading.len())?;
+                    let bytes: usize = way.iter().chain(reading).flatten().map(String::len).sum();
+                    meter.charge(ADDED_WORD_COST + usize::from(self.shingles) * bytes).ok()?;
+                    ways.push([&way[..], reading].concat());
+                }
+            }
+        }
+        let rows = Vec::from_iter(ways.iter().map(|way| row(way, self.shingles)).filter(|row| !row.is_empty()));
+        Some(if rows.is_empty() { Vec::new() } else { synonyms::distinct(rows) })
+    }
+}
+
+/// The shingles of one reading, from its first to its last.
+fn row(words: &Reading, size: u8) -> Reading {
+    let shingle = |words: &[Option<String>]| {
+        words[0].is_some().then(|| Vec::from_iter(words.iter().map(|it| it.as_deref().unwrap_or(""))).join(" "))
+    };
+    let mut row = Vec::from_iter(words.windows(size.into()).map(shingle).skip_while(Option::is_none));
+    while row.pop_if(|it| it.is_none()).is_some() {}
+    row
 }

@@ -85,7 +85,7 @@ pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose) -> Vec<Stret
 }
 
 /// Later filters may have made readings alike. A lone reading is a stretch for each word.
-fn distinct(mut stretch: Stretch) -> Vec<Stretch> {
+pub(super) fn distinct(mut stretch: Stretch) -> Vec<Stretch> {
     stretch.sort_unstable();
     stretch.dedup();
     match stretch.len() {
