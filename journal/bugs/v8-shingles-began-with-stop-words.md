@@ -11,4 +11,4 @@ A phrase whose prefix ends in one gap is also looked for among the single words.
 
 **The test.** `no_shingle_of_a_search_box_begins_with_a_stop_word_and_the_end_of_a_text_fills_a_last_one`.
 
-**What it cost.** An older field must be reindexed to get OpenSearch's scores. A prefix that ends in two gaps still does not find the last word of a text, since no term says that a word is the last.
+**What it cost.** An older field must be reindexed to get OpenSearch's scores. A prefix that ends in two gaps was [left for later](v8-a-prefix-with-two-stop-words-missed-the-end.md).

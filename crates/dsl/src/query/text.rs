@@ -9,6 +9,7 @@ use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Stretch, Symbol, Variety};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
+use std::ops::Bound;
 
 const DEFAULT_EXPANSIONS: u64 = 50;
 /// Stop words are no clauses, so a text may have more words than a query has clauses.
@@ -210,7 +211,7 @@ impl<'a> Compiler<'a> {
         Ok(if other == query { query } else { Query::Best(vec![query, other], 0.0) })
     }
 
-    /// If the unfinished last shingle of a phrase ends in the gap of a stop word, the end of a document fills that too.
+    /// If the unfinished last shingle of a phrase ends in the gaps of stop words, the end of a document fills those too.
     /// OpenSearch pads its shingles there, and here the field of the single words stands in.
     fn or_at_the_end(&mut self, query: Query, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
         let Query::LoosePhrase(LoosePhrase { field, places, slop: 0, completions: Some(_) }) = &query else {
@@ -221,16 +222,22 @@ impl<'a> Compiler<'a> {
         let is_padded = self.meter.cluster_version >= ClusterVersion::V9
             && wanted.analyzer.is_none()
             && matches!(self.schema.field(*field).variety(), Some(Variety::Shingles(_)));
-        if !(is_padded && last.iter().any(ends_in_one_gap)) {
+        if !(is_padded && last.iter().any(|shingle| shingle.ends_with(' '))) {
             return Ok(query);
         }
-        let words = self.schema.shingle_fields(self.schema.field(*field))[0];
+        let fields = self.schema.shingle_fields(self.schema.field(*field));
         let end = self.analyze(|cost| Some(end_of_words(analyzer, text, cost)))?;
         let text = end.and_then(|end| text.get(..end)).unwrap_or(text);
-        let must = vec![self.in_text(words, text.into(), &Wanted { manner: Manner::Phrase, ..wanted.clone() })?];
+        let must = vec![self.in_text(fields[0], text.into(), &Wanted { manner: Manner::Phrase, ..wanted.clone() })?];
         // There any word would fill an earlier gap.
         let filter = earlier.iter().filter(|it| !it.is_empty()).map(|it| Query::Synonyms(*field, it.clone())).collect();
-        Ok(Query::Best(vec![query, Query::Bool(Bool { must, filter, ..Bool::default() })], 0.0))
+        // Any word may complete the last gap, but none may be in those before it.
+        let mut must_not = Vec::new();
+        if !last.iter().any(ends_in_one_gap) {
+            must_not.extend(last.iter().flat_map(|shingle| with_a_gap_filled(&fields, shingle)));
+            self.add_clauses(must_not.len())?;
+        }
+        Ok(Query::Best(vec![query, Query::Bool(Bool { must, filter, must_not, ..Bool::default() })], 0.0))
     }
 
     fn analyzed(&mut self, field: FieldId, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
@@ -544,6 +551,16 @@ fn end_of_words(analyzer: Analyzer, text: &str, cost: &CostMeter) -> usize {
     let mut end = 0;
     analyzer.tokens_within(text, cost, |token| end = end.max(token.span.end));
     end
+}
+
+/// The shorter shingles that begin as this one does, and end with a word where it has one of its last gaps.
+/// `fields` are those of a `search_as_you_type`, by the size of their shingles.
+fn with_a_gap_filled(fields: &[FieldId], shingle: &str) -> impl Iterator<Item = Query> {
+    (shingle.trim_end_matches(' ').len() + 1..shingle.len()).filter_map(|end| {
+        let field = *fields.get(shingle[..end].matches(' ').count())?;
+        let beyond = format!("{}!", &shingle[..end - 1]);
+        Some(Query::TermRange(field, Bound::Excluded(shingle[..end].into()), Bound::Excluded(beyond)))
+    })
 }
 
 fn is_gap(stretch: &Stretch) -> bool {

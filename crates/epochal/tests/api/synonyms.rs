@@ -117,6 +117,20 @@ fn no_shingle_of_a_search_box_begins_with_a_stop_word_and_the_end_of_a_text_fill
 }
 
 #[test]
+fn the_end_of_a_text_fills_several_gaps_of_an_unfinished_shingle() {
+    let server = Server::start();
+    let texts = ["oak", "oak of", "oak of pine", "oak of the pine", "oak table", "red oak", "red oak table top"];
+    load(&server.client(), json!({"type": "search_as_you_type", "analyzer": "stop", "max_shingle_size": 4}), &texts);
+    for (suffix, text, expected) in [
+        ("._3gram", "oak of the", &["oak", "oak of", "oak of pine", "oak of the pine", "red oak"][..]),
+        ("._4gram", "oak of the a", &["oak", "oak of", "oak of the pine", "red oak"]),
+        ("._4gram", "red oak of the", &["red oak"]),
+    ] {
+        assert_eq!(found(&server.client(), "match_phrase_prefix", suffix, json!(text)), expected, "{text}");
+    }
+}
+
+#[test]
 fn the_end_of_a_shorter_synonym_leaves_no_gap_among_shingles() {
     let server = Server::start();
     let field = json!({"type": "search_as_you_type", "analyzer": "standard", "search_analyzer": "graph"});
