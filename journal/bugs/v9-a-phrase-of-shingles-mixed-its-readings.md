@@ -14,3 +14,5 @@ To copy OpenSearch was no cure. Its `_validate` shows that it often asks for any
 **The test.** `a_phrase_of_shingles_finds_each_reading_whatever_its_length`.
 
 **What it cost.** Such a phrase has more clauses. Its hits and scores are not OpenSearch's where that mixes readings.
+Of 200 phrases that were full of such synonyms, 17 had missed their own text where OpenSearch finds it, and none does now. But 153 now differ from OpenSearch where 40 did, since in 130 it misses that text itself.
+The same phrase on the field of the single words has each of the added hits.
