@@ -48,3 +48,6 @@ That costs a proposal and a set in the catalog, both of version 9. An older inde
 
 A slice 0 that ends an old export and one that begins a new export are the same request to the same state. So the first gets only a warning, and after it the slices of any paused export get the new rule.
 Only the last two cures above would reach that. `testing/reproducers/export_that_ends_with_slice_0_meets_two_rules.py` is expected to fail.
+
+To refuse that first slice 0 would not close the bug, though it would fail the first export of every older index. Once one export has begun again, the slices of a second, paused one are the same requests as its own.
+And a worker that only repeats slice 0 would get the new rule. A whole cure needs something that names an export, and a point in time is that.
