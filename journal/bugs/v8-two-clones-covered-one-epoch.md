@@ -8,6 +8,7 @@
 The same goes for the epochs that a cluster has passed twice because it was rolled back. To prefer the stream of the cluster that asks would not help a new one.
 
 **The test.** `a_moment_that_two_clones_have_saved_is_restored_only_from_a_named_snapshot` failed before. It is the first to start a real clone.
+Under load it once got a 200, which did not repeat. By the code, that is right while the older log has no segment since the newer began, and the test had waited only for their epochs to overlap. It now waits for their times too.
 
 **The cost.** After a clone has run, even briefly, a restore of the last epoch needs a snapshot's name until the clone's stream has expired.
 

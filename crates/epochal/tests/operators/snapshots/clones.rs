@@ -59,6 +59,12 @@ fn a_moment_that_two_clones_have_saved_is_restored_only_from_a_named_snapshot() 
         epoch = ranges.iter().map(|it| it[0]).fold(parted, u64::max);
         ranges.iter().filter(|it| epoch <= it[1]).count() > 1
     });
+    // Until then, one log may pass for the predecessor of the other.
+    wait_until("both have saved since the later began", || {
+        let covered = client.get("/_snapshot/vault/_continuous").ok()["covered"].take();
+        let times = |end| covered.as_array().unwrap().iter().map(move |range| range[end].as_str());
+        times("to_time").filter(|&time| Some(time) > times("from_time").max()).count() > 1
+    });
     let mut body = renamed("copy");
     let mut refusal = String::new();
     for epoch in [None, Some(epoch)] {
