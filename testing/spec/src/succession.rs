@@ -6,7 +6,7 @@
 //! that still runs.
 
 use crate::{THREE, assert_breaks, assert_holds, require};
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 const SUCCEEDS: &str = "no machine works with a peer while it lacks what the other machine has decided";
 const GOES_ON: &str = "once either machine is turned off, all three members come to work together";
