@@ -6,8 +6,11 @@ An independent reader of the latest fixes found three faults, as `script_cannot_
 | --- | --- | --- |
 | `compareTo` and `Collections.min` failed for doc values on both sides of 2^63 | One is a `long` here and the other a double, and Java orders no numbers of two types | The sign of the large one gives the order |
 | 2^63 was equal to 2^63 - 1 | They were compared as doubles | The same |
-| A parameter of 2^64 was a string | The tree of a request keeps such digits in a string, which every other reader takes for a number | Among a script's parameters that string is marked, and is written as a number again |
+| A parameter of 2^64 was a string | The tree of a request keeps such digits in a string, which every other reader takes for a number | None: `long_parameter_of_a_search_is_a_string.py` is expected to fail |
 
 The test is `a_search_orders_whole_numbers_on_both_sides_of_the_greatest_long`.
 
-**What it cost.** All three wait for cluster version 9. An alias whose filter has such a parameter shows the marked string. A double would have needed no mark, but would have lost digits in silence.
+**What it cost.** Both fixes wait for cluster version 9.
+
+**An attempt that was undone.** The tree marked such a string among a script's parameters, so that it could be written as a number again. An independent test found the mark stored in an alias's filter, where gateways of two builds read it differently.
+A double would need no mark, but would lose digits in silence.

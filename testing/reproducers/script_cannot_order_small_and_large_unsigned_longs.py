@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A search's script fails if it orders `unsigned_long`s on both sides of 2^63, and takes 2^63 - 1 for equal to 2^63. A parameter of 2^64 or more is a string there.
+"""A search's script fails if it orders `unsigned_long`s on both sides of 2^63, and takes 2^63 - 1 for equal to 2^63.
 
 Promised (105, 214; docs/scripts.md): a whole number beyond a `long` can be "compared by `==` and `compareTo`, and calculated with as a double", and a doc value is exact where it is tested for equality.
 Cause: a small value is a `Long` and a large one a `Double`, which `compareTo` (crates/script/src/machine.rs) and `natural_order` (strings.rs) refuse to mix, and which `operate` compares as doubles.
@@ -21,8 +21,7 @@ def body(c):
         return wrong("doc['low'].value.compareTo(params.high)", low, high, -1) + wrong("Collections.min(doc['both'])", low, high, low)
 
     assert not orders(5, 10**18)
-    return (orders(5, 10**19) + wrong("doc['low'].value == doc['high'].value", 2**63 - 1, 2**63, False)
-            + wrong("params.high + 1.0", 5, 7, 1e20, param=10**20))
+    return orders(5, 10**19) + wrong("doc['low'].value == doc['high'].value", 2**63 - 1, 2**63, False)
 
 
 Cluster(15000, "--memory", "1G").attack(body)

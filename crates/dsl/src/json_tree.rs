@@ -2,7 +2,6 @@
 
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
-use epochal_compat::ClusterVersion;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json, map::Entry};
 use std::{collections::BTreeSet, fmt};
@@ -34,25 +33,6 @@ const OTHERS_ON_A_FIELD: [&str; 9] = [
 const VERBATIM_STRINGS: [&str; 2] = ["query_string", "simple_query_string"];
 /// From here on, a double cannot tell every whole number from the next.
 pub const INEXACT_DOUBLES: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-
-/// Begins the string that stands for such a number among a script's parameters.
-const MARK_OF_A_NUMBER: &str = "\0number ";
-
-/// The JSON of a script's parameters. Before cluster version 9, their long numbers are strings.
-pub fn text_of_parameters(json: &Json, version: ClusterVersion) -> String {
-    let text = |json| text_of_parameters(json, version);
-    let digits = json.as_str().and_then(|it| it.strip_prefix(MARK_OF_A_NUMBER));
-    match (json, digits.filter(|it| it.parse::<serde_json::Number>().is_ok())) {
-        (_, Some(digits)) if version >= ClusterVersion::V9 => digits.into(),
-        (_, Some(digits)) => Json::from(digits).to_string(),
-        (Json::Array(items), _) => format!("[{}]", Vec::from_iter(items.iter().map(text)).join(",")),
-        (Json::Object(members), _) => {
-            let members = members.iter().map(|(key, value)| format!("{}:{}", Json::from(key.as_str()), text(value)));
-            format!("{{{}}}", Vec::from_iter(members).join(","))
-        }
-        _ => json.to_string(),
-    }
-}
 
 /// The most that the tree of a text can take.
 pub fn most_bytes(text: &[u8]) -> usize {
@@ -112,19 +92,14 @@ enum Role {
     Chosen,
     /// It is only kept to be shown again, so a string will not do for a number.
     Note,
-    Script,
-    /// Those of a script, which tells a number from a string.
-    Parameters,
 }
 
 impl Role {
     fn of_member(self, key: &str) -> Role {
         match (self, key) {
-            (Role::Parameters, _) | (Role::Script, "params") => Role::Parameters,
             (Role::Note, _) | (_, "_meta") => Role::Note,
             (Role::Fields, _) | (Role::Name, "value" | "values" | "query" | "wildcard") => Role::Name,
             (_, "filters") => Role::Chosen,
-            (_, "script" | "minimum_should_match_script") => Role::Script,
             (Role::Chosen, _) => Role::Any,
             _ if OTHERS_ON_A_FIELD.contains(&key) => Role::Chosen,
             _ if NAMING_KEYS.contains(&key) || VERBATIM_STRINGS.contains(&key) => Role::Name,
@@ -220,8 +195,7 @@ impl<'de> Visitor<'de> for &mut Builder<'_> {
             Role::Name if Json::from(value).to_string().as_str() != text || spelled(value) != text => {
                 self.visit_str(text)
             }
-            Role::Name | Role::Fields | Role::Chosen | Role::Any | Role::Script if is_long => self.visit_str(text),
-            Role::Parameters if is_long => self.visit_str(&format!("{MARK_OF_A_NUMBER}{text}")),
+            Role::Name | Role::Fields | Role::Chosen | Role::Any if is_long => self.visit_str(text),
             _ if text == "-0" => Ok(0.into()),
             _ => Ok(value.into()),
         }

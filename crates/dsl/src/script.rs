@@ -92,14 +92,14 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
         script.read("source", json::string)?.map_or_else(|| script.read("inline", json::string), |it| Ok(Some(it)))?;
     let (id, lang) = (script.read("id", json::string)?, script.read("lang", json::string)?);
     let params = script.take("params").filter(|params| !params.is_null() && *params != Json::Array(Vec::new()));
-    let params = Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default());
+    let params =
+        Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default()).to_string();
     serde_json::from_value::<Option<NoOptions>>(script.take("options").unwrap_or_default())
         .map_err(|_| Failure::illegal("the [options] of a [script] must be empty"))?;
     script.finish()?;
-    if params.to_string().len() > MAX_PARAMETER_BYTES {
+    if params.len() > MAX_PARAMETER_BYTES {
         return Err(Failure::illegal("the [params] of a search's [script] are limited to 1 MB"));
     }
-    let params = crate::json_tree::text_of_parameters(&params, meter.cluster_version);
     let source = resolve(source, id, lang, meter)??;
     meter.spend(Runner::idle_bytes(&source, &params))?;
     let script =

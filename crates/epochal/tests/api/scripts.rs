@@ -230,7 +230,7 @@ fn a_search_orders_whole_numbers_on_both_sides_of_the_greatest_long() {
     let client = server.client();
     client.put("/shop", json!({"mappings": {"properties": {"n": {"type": "unsigned_long"}}}})).ok();
     client.put("/shop/_doc/1", json!({"n": [i64::MAX, 1_u64 << 63]})).ok();
-    let params = r#"{"high": 9223372036854775808, "huge": [100000000000000000000], "half": 9007199254740993.5}"#;
+    let params = r#"{"high": 9223372036854775808}"#;
     let fails = |test: &&str| {
         let body = format!(r#"{{"query": {{"script": {{"script": {{"source": "{test}", "params": {params}}}}}}}}}"#);
         client.send("POST", "/shop/_count", &body).json["count"] != 1
@@ -239,8 +239,6 @@ fn a_search_orders_whole_numbers_on_both_sides_of_the_greatest_long() {
         "doc['n'].value.compareTo(params.high) < 0 && params.high.compareTo(doc['n'].value) > 0",
         "Collections.min(doc['n']) == Long.MAX_VALUE && Collections.max(doc['n']) == params.high",
         "doc['n'][0] != doc['n'][1] && doc['n'][0] < doc['n'][1]",
-        "params.huge[0] + 1.0 == 1e20 && params.huge[0].toString() == '100000000000000000000'",
-        "params.half > 9e15",
     ];
     assert_eq!(Vec::from_iter(tests.into_iter().filter(fails)), [""; 0]);
 }
