@@ -145,8 +145,17 @@ pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(Tem
 }
 
 fn draft_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Draft> {
-    let mut shown = definition_of(request, template)?;
-    let parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
+    draft_from(template, definition_of(request, template)?)
+}
+
+fn draft_from(template: &IndexTemplate, mut shown: Json) -> Result<Draft> {
+    let mut parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
+    // One from before cluster version 9 has this only in its text, and its clients may send no routings.
+    if !template.schema.options.0.requires_routing.0
+        && let Some(Json::Object(mappings)) = parts.get_mut("mappings")
+    {
+        mappings.shift_remove("_routing");
+    }
     Ok(Draft { rules: template.schema.analyzers.rules(), ..Draft::take(&mut Object::new("template", parts)?)? })
 }
 
@@ -236,4 +245,17 @@ fn a_definition_that_was_stored_without_its_filters_gets_them_back() {
         aliases: aliases::parse_all("aliases", whole.clone()).unwrap(),
     };
     assert_eq!(super::backup::templates(&[template.into()])[0]["definition"]["template"]["aliases"], whole);
+}
+
+#[test]
+fn a_template_requires_a_routing_only_if_that_was_kept_when_it_was_put() {
+    let shown = json!({"mappings": {"_routing": {"required": true}}});
+    let (name, patterns, priority, definition, sharding, schema, aliases) = Default::default();
+    let mut template =
+        IndexTemplate { kind: TemplateKind::Legacy, name, patterns, priority, definition, sharding, schema, aliases };
+    for was_kept in [false, true] {
+        template.schema.options.0.requires_routing.0 = was_kept;
+        let mappings = draft_from(&template, shown.clone()).unwrap().mappings.unwrap();
+        assert_eq!(mappings.get("_routing").is_some(), was_kept);
+    }
 }
