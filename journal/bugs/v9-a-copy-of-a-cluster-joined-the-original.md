@@ -15,6 +15,11 @@ To distrust every roster that has none of the seeds would have been simpler. But
 
 **The test** is `a_copy_of_a_cluster_neither_joins_the_original_nor_serves_beside_it`, which failed before.
 
+## What the fix broke
+
+An independent test of the fix changed a stopped cluster's addresses from IPs to names. The old addresses still led to its own members, whose roster had no new seed yet, so it took itself for a copy and never started.
+A member now counts as a twin's only if it also introduces itself by the address on record. That costs one more connection. The test is `renamed_cluster_takes_itself_for_a_copy.py`.
+
 ## Still open
 
 The same test then started the copy first, but for one data node. The copy read from the original's node of that name: `testing/reproducers/clone_reads_a_node_of_the_original.py`.

@@ -12,5 +12,9 @@ use tokio::time::timeout;
 pub(crate) async fn is_of_a_twin(rpc: &Rpc, seeds: &[String], member: &Peer) -> Option<bool> {
     let overview = timeout(PROBE_PATIENCE, rpc.call(member, &ReadOverview(0))).await.ok()?.ok()?;
     let roster = overview.roster.filter(|roster| roster.layout.is_some())?;
-    Some(!roster.members().any(|(_, node)| *node.address == **rpc.address() || seeds.contains(&node.address)))
+    if roster.members().any(|(_, node)| *node.address == **rpc.address() || seeds.contains(&node.address)) {
+        return Some(false);
+    }
+    // The old address of one of our own may still lead to it, but it introduces itself by the new one.
+    timeout(PROBE_PATIENCE, rpc.finds_running(member)).await.ok()?.then_some(true)
 }
