@@ -2,7 +2,7 @@
 """A restore of a small snapshot stands still for as long as clients keep writing, on a green cluster with no fault.
 
 Promised (191, 243): a restore goes on, and a task fails only for an overload or an outage.
-partition/throttle.rs gave large slices no share while small ones used the whole rate, as they do here at --memory 768M.
+partition/throttle.rs gives large slices no share while small ones use the whole rate, as they do here at --memory 768M.
 Each node has a disk of DISK (800M) of its own. CONTROL=1 leaves the writers out. It needs root and `unshare`.
 """
 import os, sys

@@ -423,9 +423,11 @@ fn assert_a_forgotten_claim_hides_no_fork(has_clocks: bool) {
     ];
     let mut state = model.init_states()[0];
     for step in history.concat() {
+        // A fork that is noticed rules the last steps out.
         state = model.next_state(&state, step).unwrap_or(state);
         assert!((model.property(SUCCEEDS).condition)(&model, &state), "a fork is hidden after {step:?}");
     }
+    assert_eq!((state.restarts, state.claims), (2, 4));
 }
 
 #[test]

@@ -32,8 +32,6 @@ const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 const MAX_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Likewise, the most that costly requests count against large slices.
 const MAX_AGAINST_LARGE: Duration = Duration::from_secs(2);
-/// Large slices keep one part in so many of a rate that small ones would use up.
-const LARGE_SHARE: u32 = 4;
 /// Costly requests get one part in so many of the partition's time, and of the rate unless that is to spare.
 const COSTLY_SHARE: u32 = 2;
 /// It is to spare while all slices together are no further ahead of it than this, so that none has to wait.
@@ -63,44 +61,22 @@ pub(crate) struct WriteThrottle {
 }
 
 /// What counts against each kind of slice.
+#[derive(Clone, Copy)]
 struct Accounts {
     large: TokenBucket,
     small: TokenBucket,
     costly: TokenBucket,
-    /// What large slices have used of [`LARGE_SHARE`].
-    share: TokenBucket,
-    /// Whether the latest large slice came in on that share, for which small ones make room.
-    is_on_share: bool,
     /// When the present costly slice's turn ends.
     turn: Instant,
 }
 
-impl Accounts {
-    /// How long a slice has to wait, unless that is too long.
-    fn admit(&mut self, bytes: usize) -> Option<Duration> {
-        if bytes < LARGE_SLICE_BYTES {
-            return Some(self.small.wait(LEAD_OF_SMALL)).filter(|&wait| wait <= MAX_WAIT);
-        }
-        let wait = self.large.wait(LEAD_OF_LARGE);
-        if wait <= MAX_WAIT {
-            self.is_on_share = false;
-            return Some(wait);
-        }
-        // Only small slices can take their own account so far.
-        let is_crowded_out = !self.small.wait(MAX_AGAINST_SMALL).is_zero();
-        let has_share = is_crowded_out && self.share.wait(Duration::ZERO).is_zero();
-        self.is_on_share |= has_share;
-        has_share.then_some(Duration::ZERO)
-    }
-}
-
 impl WriteThrottle {
     pub fn new(max_bytes: usize) -> WriteThrottle {
-        let [large, small, costly, share] = [TokenBucket(Instant::now()); 4];
+        let [large, small, costly] = [TokenBucket(Instant::now()); 3];
         WriteThrottle {
             max_bytes,
             haste: AtomicU32::new(1),
-            accounts: Mutex::new(Accounts { large, small, costly, share, is_on_share: false, turn: Instant::now() }),
+            accounts: Mutex::new(Accounts { large, small, costly, turn: Instant::now() }),
             sharing: Mutex::default(),
             node: None,
         }
@@ -113,7 +89,11 @@ impl WriteThrottle {
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
     pub async fn admit(&self, bytes: usize) -> bool {
-        let Some(wait) = self.accounts.lock().admit(bytes) else { return false };
+        let Accounts { large, small, .. } = *self.accounts.lock();
+        let wait = if bytes < LARGE_SLICE_BYTES { small.wait(LEAD_OF_SMALL) } else { large.wait(LEAD_OF_LARGE) };
+        if wait > MAX_WAIT {
+            return false;
+        }
         self.charge(bytes, bytes);
         if !wait.is_zero() {
             sleep(wait).await;
@@ -208,13 +188,8 @@ impl WriteThrottle {
         let mut accounts = self.accounts.lock();
         let time = self.time_for(bytes) / self.haste.load(Relaxed);
         accounts.large.charge(time, HELD_FOR);
-        let max_debt = if slice_bytes < LARGE_SLICE_BYTES {
-            HELD_FOR
-        } else {
-            accounts.share.charge(LARGE_SHARE * time, HELD_FOR);
-            // No one request, however much it makes, is to have other clients' small writes turned away.
-            if accounts.is_on_share { LEAD_OF_SMALL + MAX_WAIT / 2 } else { MAX_AGAINST_SMALL }
-        };
+        // No one request, however much it makes, is to keep other clients' small writes waiting.
+        let max_debt = if slice_bytes < LARGE_SLICE_BYTES { HELD_FOR } else { MAX_AGAINST_SMALL };
         accounts.small.charge(time.min(LEAD_OF_SMALL), max_debt);
     }
 }
@@ -236,30 +211,6 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
         assert!(throttle.admit(100).await);
         throttle.charge(100 << 20, 100);
         assert!(!throttle.admit(100).await);
-    });
-}
-
-#[test]
-fn large_slices_keep_a_share_of_a_rate_that_small_ones_would_use_up() {
-    epochal_platform::sim::World::run(0, |_| async {
-        // The rate is 10 MB a second, and applying a slice makes three times as much again.
-        let (throttle, end) = (WriteThrottle::new(70 << 20), Instant::now() + Duration::from_secs(100));
-        let megabytes_in_slices_of = async |bytes: usize, pause: Duration| {
-            let mut total = 0;
-            while Instant::now() < end {
-                if throttle.admit(bytes).await {
-                    throttle.charge(3 * bytes, bytes);
-                    total += 4 * bytes;
-                } else {
-                    assert!(bytes >= LARGE_SLICE_BYTES, "a small slice was turned away");
-                    sleep(pause).await;
-                }
-            }
-            total >> 20
-        };
-        let [small, large] = [LARGE_SLICE_BYTES / 2, 1 << 20].map(|it| megabytes_in_slices_of(it, MAX_WAIT / 100));
-        let (small, large) = futures::future::join(small, large).await;
-        assert!(large > 200 && small + large < 1050, "{small} MB in small slices, and {large} in large ones");
     });
 }
 
