@@ -10,3 +10,5 @@ A proposal's deadline could not end the turn, as it says nothing of the request'
 **The test** is `nobody_is_refused_for_the_turn_of_a_request_that_has_given_up`.
 
 **What it cost.** One small proposal for each such request. The turn of a gateway that dies still lasts 2 s.
+
+**A first form** counted that batch as a client's write, so a last try that brought a field spoilt its own lull. `an_edit_of_an_outgrown_document_maps_its_field_just_if_it_is_stored` showed that.

@@ -84,8 +84,9 @@ fn second_try(proposal: &Proposal) -> Option<Sender> {
     batch.second_try.0
 }
 
+/// A batch without requests only [ends a turn](super::contests).
 fn is_other_write(proposal: &Proposal) -> bool {
-    matches!(proposal.intent, Intent::Write(_)) && second_try(proposal).is_none()
+    matches!(&proposal.intent, Intent::Write(batch) if batch.requests > 0) && second_try(proposal).is_none()
 }
 
 pub(super) fn allowance(proposal: &Proposal) -> u64 {
