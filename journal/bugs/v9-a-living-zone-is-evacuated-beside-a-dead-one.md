@@ -1,9 +1,8 @@
-# A living zone can be evacuated beside a dead one (open)
+# A living zone was evacuated beside a dead one
 
-**How it showed.** An independent test of operations killed zone c and evacuated zone b. Some sets came to have both living copies in zone a, and the moves to dead nodes stood still. No write was lost or refused.
+An independent test of the operator's tools gave `evacuate b` while zone c was dead. It was taken. Some sets then had both living copies in zone a, and the other moves, to dead nodes, stood still. Nothing was lost.
 
-**The cause.** `Roster::evacuate` counts the nodes of the other zones, dead or not.
+The log counts the nodes of the other zones, and knows nothing of which are alive. So the leader now calls them before it proposes the order, and refuses it if a whole zone is silent.
+That costs one connection to each data node, and a second if any of them is frozen.
 
-**Why it is open.** No fix was tried. The roster does not know who answers just now, so the gateway would have to survey the nodes before each such order. That would delay or refuse the order in the very outage that it is for, and there was no time to put it through the fault tests.
-
-**The test.** `evacuating_a_live_zone_beside_a_dead_one.py`, which is expected to fail.
+The test is `evacuating_a_live_zone_beside_a_dead_one.py`. It at first looked for copies that zone b had given up, which depends on the order of the moves, and so once held on a build with the bug. It now asks for the refusal.

@@ -4,21 +4,19 @@ living copies in zone a. Its other moves go to the dead nodes, and never end.
 
 Promised (196; docs/changing-a-cluster.md): it "rebuilds the zone's replicas in the other two", after which any one data node can fail.
 Cause: `evacuate` in crates/coordinator/src/roster/evacuation.rs counts the nodes of the other zones, dead or not.
-Control (CONTROL=1): zone c is evacuated, and zone b keeps a copy of every set.
 """
 from rig import *
 
 
 def body(c):
-    sets = lambda: {it for node in ("b1", "b2") for it in os.listdir(c.data(node)) if it.startswith(("partition-", "group-"))}
     c.must("PUT", "/shop/_doc/1", {"n": 1})
-    before = sets()
-    c.kill("c1", "c2")
-    assert until(lambda: [c.states().get(it) for it in ("c1", "c2")] == ["unreachable"] * 2, 30)
-    status, _ = c.ask("PUT", "/_epochal/evacuation/" + ("c" if os.environ.get("CONTROL") else "b"))
-    time.sleep(15)
-    gone = sorted(before - sets())
-    return gone and f"the order got a {status}, zone b has given up {gone}, and these moves stand still: {c.status()['moves']}"
+    for stop in (signal.SIGSTOP, signal.SIGKILL):
+        c.signal("c1", stop), c.signal("c2", stop)
+        assert until(lambda: [c.states().get(it) for it in ("c1", "c2")] == ["unreachable"] * 2 and c.takes_writes(), 30)
+        status, answer = c.ask("PUT", "/_epochal/evacuation/b?timeout=30s")
+        if status != 400 or "zone c" not in str(answer):
+            return f"the order got a {status}: {answer}"
+    c.must("PUT", "/_epochal/evacuation/c?timeout=30s")
 
 
 Cluster(14500, "--memory", "1G", "--nodes", "6").attack(body)

@@ -2,8 +2,9 @@
 //! check in and copy the replica, behind a firewall or a wrong address, and so never be lost.
 
 use super::Coordinator;
+use crate::roster::Change;
 use crate::state::Command;
-use epochal_model::NodeId;
+use epochal_model::{NodeId, Order};
 use futures::future::join_all;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -11,12 +12,37 @@ use tokio::time::{sleep, timeout};
 const BETWEEN_CALLS: Duration = Duration::from_secs(5);
 /// A node that restarts within so many keeps what it has copied.
 const MAX_UNANSWERED: u32 = 6;
+/// An order is answered after this, well within its timeout.
+const ZONE_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) async fn can_call(&self, node: NodeId) -> bool {
         let roster = self.ledger.state.lock().roster.clone();
         roster.present(node).is_some()
             && timeout(BETWEEN_CALLS, self.rpc.finds_running(roster.peer(node))).await.unwrap_or(false)
+    }
+
+    /// Why a change is refused, if it is an evacuation into a zone none of whose data nodes can be called.
+    pub(super) async fn silent_destination(&self, change: &Change) -> Option<String> {
+        let (Change::Order(Order::Evacuate(zone)) | Change::OrderFor(_, Order::Evacuate(zone))) = change else {
+            return None;
+        };
+        let roster = self.ledger.state.lock().roster.clone();
+        let zones = roster.zones();
+        // The log answers a repeated order, or one for an unknown zone.
+        if roster.evacuated_zone().is_some() || !zones.contains(&zone.as_str()) {
+            return None;
+        }
+        let others = Vec::from_iter(zones.into_iter().filter(|other| other != zone));
+        let nodes = roster.members().filter(|(_, it)| it.zone != *zone && (it.roles.documents || it.roles.terms));
+        let calls = nodes.map(|(node, it)| async move {
+            (timeout(ZONE_PATIENCE, self.can_call(node)).await == Ok(true)).then_some(it.zone.as_str())
+        });
+        let answered = join_all(Vec::from_iter(calls)).await;
+        let silent = others.into_iter().find(|&other| !answered.contains(&Some(other)))?;
+        Some(format!(
+            "zone {silent} does not answer, so it cannot take the replicas of zone {zone}; check which zone is lost"
+        ))
     }
 
     pub(super) async fn watch_destinations(self: Arc<Self>) {
