@@ -9,3 +9,5 @@
 **The tests.** `a_template_requires_a_routing_only_if_that_was_kept_when_it_was_put` and `old_template_requires_a_routing_after_the_upgrade.py`.
 
 **What it cost.** Nothing.
+
+**What is still open.** `restored_old_template_requires_a_routing.py` shows the restored template, and is expected to fail. One that is restored before the upgrade is finished requires no routing.

@@ -8,14 +8,16 @@ Control: the retry that comes before anything has changed.
 from rig import *
 
 
-def body(c):
+def wrong_retries(c, long_names=0):
+    """Each request is for one index, and for `long_names` more with names of over 200 bytes."""
     assert until(c.takes_writes, 30)
     wrong = []
     for kind, method, action in (("block", "PUT", "_block/write"), ("close", "POST", "_close")):
         for change in ("none", "switch", "delete", "create"):
             name = f"{kind}-{change}"
             old, new = f"{name}-1", f"{name}-2"
-            c.must("PUT", f"/{old}", {"aliases": {name: {}}})
+            for index in [old] + [f"{name}-{'x' * 200}{n}" for n in range(long_names)]:
+                c.must("PUT", f"/{index}", {"aliases": {name: {}}})
             path = f"/{name}-*/{action}" if change == "create" else f"/{name}/{action}"
             send = lambda via: c.ask(method, path, via=via, headers={"Idempotency-Key": name})
             first = send("a1")
@@ -33,4 +35,5 @@ def body(c):
     return "\n".join(wrong)
 
 
-Cluster(16010).attack(body)
+if __name__ == "__main__":
+    Cluster(16010).attack(wrong_retries)
