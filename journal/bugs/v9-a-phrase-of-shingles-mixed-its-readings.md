@@ -16,3 +16,6 @@ To copy OpenSearch was no cure. Its `_validate` shows that it often asks for any
 **What it cost.** Such a phrase has more clauses. Its hits and scores are not OpenSearch's where that mixes readings.
 Of 200 phrases that were full of such synonyms, 17 had missed their own text where OpenSearch finds it, and none does now. But 153 now differ from OpenSearch where 40 did, since in 130 it misses that text itself.
 The same phrase on the field of the single words has each of the added hits.
+
+**What the fix broke.** An independent test of it found 13 of 1,200 phrase prefixes newly refused, since each reading counted against the search's clauses and expansions: `phrase_prefix_with_synonyms_is_refused.py`.
+The readings now have limits of their own, so a search can cost twice what it could. Beyond those only the mixed phrase is looked for, as in OpenSearch and in `bb576157`, which can miss the text.

@@ -91,6 +91,8 @@ struct Compiler<'a> {
     clauses: usize,
     /// How many words the fuzzy ones so far may stand for.
     expansions: usize,
+    /// The clauses and expansions of what has been [added](Self::added) to the client's query.
+    added: (usize, usize),
     /// The score functions so far, and the queries with a `min_score`.
     functions: usize,
     min_scores: usize,
@@ -110,6 +112,7 @@ impl<'a> Compiler<'a> {
             depth: 0,
             clauses: 0,
             expansions: 0,
+            added: (0, 0),
             functions: 0,
             min_scores: 0,
             scoring: true,
@@ -299,6 +302,19 @@ impl<'a> Compiler<'a> {
     /// Gives every match the score 1, unless no score is wanted.
     fn constant(&self, query: Query) -> Query {
         if self.scoring { Query::Constant(Box::new(query)) } else { query }
+    }
+
+    /// Compiles what OpenSearch would not look for. That has limits of its own, so that it has no query refused, and is left out beyond them.
+    fn added(&mut self, compile: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Option<Query>> {
+        let asked = (self.clauses, self.expansions);
+        (self.clauses, self.expansions) = self.added;
+        let query = compile(self);
+        self.added = (self.clauses, self.expansions);
+        (self.clauses, self.expansions) = asked;
+        match query {
+            Err(failure) if failure.name == "too_many_clauses" => Ok(None),
+            query => query.map(Some),
+        }
     }
 
     fn add_expansions(&mut self, count: usize) -> Result<()> {

@@ -205,10 +205,15 @@ impl<'a> Compiler<'a> {
         }
         let other = match self.analyze(|cost| analyzer.shingles_of_each_way(text, MAX_WORDS, cost))? {
             Some(stretches) if stretches.is_empty() => return Ok(query),
-            Some(stretches) => self.of_stretches(field, analyzer, text, Some(stretches), wanted)?,
-            None => self.in_text(self.schema.shingle_fields(self.schema.field(field))[0], text.into(), wanted)?,
+            Some(stretches) => self.added(|it| it.of_stretches(field, analyzer, text, Some(stretches), wanted))?,
+            None => {
+                self.added(|it| it.in_text(it.schema.shingle_fields(it.schema.field(field))[0], text.into(), wanted))?
+            }
         };
-        Ok(if other == query { query } else { Query::Best(vec![query, other], 0.0) })
+        Ok(match other.filter(|other| *other != query) {
+            Some(other) => Query::Best(vec![query, other], 0.0),
+            None => query,
+        })
     }
 
     /// If the unfinished last shingle of a phrase ends in the gaps of stop words, the end of a document fills those too.
