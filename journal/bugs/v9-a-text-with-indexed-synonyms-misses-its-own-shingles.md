@@ -13,6 +13,8 @@ So a part of it is a regression. With `synonym_graph`, OpenSearch misses 35 to 5
 
 **The cause.** It has not been established. The shingles of all readings [share one row of positions](v9-a-phrase-of-shingles-mixed-its-readings.md), where those of the text itself seem not to be neighbours.
 
-**Why it is open.** It was found after the last change to the program, and no fix was tried.
+By a reading of `shingles_of_readings`, a shingle has the position of its first word, and in a graph "tv" spans two positions. So the next shingle of the text is two further on.
+
+**Why it is open.** No fix was tried. It would change what is indexed, and so needs new rules of analysis, and the formats of version 9 were closed.
 
 **The test.** `text_with_indexed_synonyms_misses_its_own_shingles.py`, which is expected to fail.

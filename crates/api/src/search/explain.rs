@@ -58,6 +58,7 @@ pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result
     let mut body = SearchBody::parse_count(given, Some(index))?;
     body.bytes = request.account.charged() - before;
     let options = request.read_options(None)?;
+    request.params.ignore(&["routing"]);
     request.params.finish()?;
 
     let body = &body;

@@ -137,6 +137,14 @@ impl Mapping {
         is_text || !definition.get("coerce").map_or(self.refuses_quotes, is_off)
     }
 
+    /// Whether the new fields that a field is copied to would take a number in quotes, as their templates define them.
+    pub fn new_targets_take_quotes(&self, definition: &Value, kind: Type) -> bool {
+        copied_to(definition)
+            .into_iter()
+            .filter(|target| self.slot(target) == Slot::Open)
+            .all(|target| !matches!(self.template_for(&target, kind), Slot::Mapped(it) if !self.takes_quotes(it)))
+    }
+
     /// The fields that also index a field's values: its multi-fields, and the mapped fields that it is copied to.
     pub fn others(&self, definition: &Value) -> Vec<Value> {
         let multi_fields =

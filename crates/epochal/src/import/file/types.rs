@@ -198,6 +198,7 @@ impl<'a> Field<'a> {
                 let other_types =
                     &Vec::from_iter(others.iter().filter_map(|other| Type::like(other["type"].as_str()?)));
                 let keeps_zeros = other_types.contains(&Type::Keyword)
+                    && mapping.new_targets_take_quotes(definition, kind)
                     && others.iter().chain([definition]).all(|it| mapping.takes_quotes(it));
                 Field { other_types, keeps_zeros, ..*self }.as_type(kind, true)?
             }
