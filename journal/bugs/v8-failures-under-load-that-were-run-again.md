@@ -76,7 +76,7 @@ In `streams_of_bulks_hold_up_edits.py`, 18 of 150 small edits took over 250 ms b
 | Rows of the fault table failed on shared cores, and `clocks`, `rot-leader`, `freeze-leader`, `slow-leader` and `corrupt-disk` each missed a limit once. | `faults --seed 31 --nodes 6 --listings 100000 --rate 500 --bits 50`, with those five, `freeze`, `kill` and `cut-zone` | All eight passed, `clocks` barely, with a p99 of 50 ms. That is a tenth of the usual listings, so it says little of the time after a large load. |
 | Writes paused for 748 ms while a follower's zone was cut off, on separate machines. | `cut-zone`, as above | They paused for 111 ms. Those machines' links [were later seen](../../results/separate-machines.md) to fall silent for up to a second. |
 | Connections were reset after power cuts. | Nothing, since that needs machines. | Those were idle connections from before the power cut, which the witness has since learnt to drop. |
-| `recovers` failed with seeds 8111 and 6211. | `check.py --seed 8111 --part changes` | Every check held, in 113,545 requests. The changes had ended within 37 s of the last fault. Seed 6211 was not run again. |
+| `recovers` failed with seeds 8111 and 6211. | `check.py --seed 8111 --part changes` | Every check held, in 113,545 requests. The changes had ended within 37 s of the last fault. Seed 6211 held too, on `42bc6d1b`, in 176,464 requests. |
 | A node had vanished before the first input of `by_hand/run`, and a machine during a large run. | The first minute of that program, and the three checks of promises | No node ended by itself. Neither old log was kept, so their causes cannot be found. |
 
 Edits that [once took seconds on a quiet host](../overload/a-large-epochs-timeline.md#with-all-of-the-changes) were not tried again, since that takes 32 quiet cores. Five later runs on calm hosts had a p99 of 179 to 325 ms.
