@@ -1,7 +1,7 @@
 # A1: A request by a query wrote into an index that it never read
 
 **How it showed.** `_delete_by_query` and `_update_by_query` destroyed documents that never matched, if their index was deleted and
-created again meanwhile, or its name became an alias: `testing/reproducers/by_query_writes_into_another_index.py`.
+created again meanwhile, or its name became an alias: `testing/reproducers/by-query/by_query_writes_into_another_index.py`.
 
 **The cause.** The matches were read from an index by its number, and written to its name. The only guard was `_seq_no`, and every
 index counts those from 0.

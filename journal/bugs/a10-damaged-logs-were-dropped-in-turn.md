@@ -3,7 +3,7 @@
 ## How it showed
 
 Each replica of a partition had one bad record in its log, and no two the same. An acknowledged document was then on no disk, though two had had it whole
-(`testing/reproducers/damaged_logs_are_dropped_in_turn.py`).
+(`testing/reproducers/storage/damaged_logs_are_dropped_in_turn.py`).
 
 ## The cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 With one bit flipped in each member's log, all three emptied `coordinator/` at their start. The cluster never served again, and `salvage` found no
-index (`testing/reproducers/damaged_members_erase_catalog.py`).
+index (`testing/reproducers/storage/damaged_members_erase_catalog.py`).
 
 ## The cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 A segment was removed on one node and replaced on the other two. Health stayed green, and after a power cut the partition was lost
-(`testing/reproducers/scrub_never_reads_the_disk.py`).
+(`testing/reproducers/storage/scrub_never_reads_the_disk.py`).
 
 ## The cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 A listing was stored with a routing, and a write without it got a 409. The first record was lost for good, and the salvage had what was refused
-(`testing/reproducers/salvage_applies_a_write_that_was_refused.py`). Reading showed worse. Once such a write had been applied, its version passed for known, so a later write with the right routing,
+(`testing/reproducers/storage/salvage_applies_a_write_that_was_refused.py`). Reading showed worse. Once such a write had been applied, its version passed for known, so a later write with the right routing,
 which had been acknowledged, was refused in the salvage and kept nowhere.
 
 By reasoning, three more ways led there: a write that had been over its budget; one to a sound index, in an epoch whose budget it shared with an index that has lost rows; and a `create` of

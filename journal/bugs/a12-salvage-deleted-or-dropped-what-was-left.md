@@ -3,7 +3,7 @@
 ## How it showed
 
 A dry run deleted every segment of a survivor whose manifest was absent. One bad bit in a record that was not needed lost a whole partition
-(`testing/reproducers/salvage_deletes_or_drops_what_is_left.py`).
+(`testing/reproducers/storage/salvage_deletes_or_drops_what_is_left.py`).
 
 ## The cause
 

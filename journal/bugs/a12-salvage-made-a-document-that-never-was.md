@@ -3,7 +3,7 @@
 ## How it showed
 
 A listing was replaced and then repriced, and the record of the replacement was spoilt in the only log. The salvage had the first product at the second's price
-(`testing/reproducers/salvage_makes_a_document_that_never_was.py`).
+(`testing/reproducers/storage/salvage_makes_a_document_that_never_was.py`).
 
 ## The cause
 

@@ -1,7 +1,7 @@
 # A13: The launcher deleted disks that were needed
 
 **How it showed.** While another cluster ran on its ports, `cluster replace --dir OLD` deleted every disk of a stopped one, and `backup --dir OLD` saved the other's
-documents. Two `cluster replace` at once emptied two disks of three (`testing/reproducers/launcher_deletes_needed_data.py`).
+documents. Two `cluster replace` at once emptied two disks of three (`testing/reproducers/operations/launcher_deletes_needed_data.py`).
 
 **The cause.** A command believed whoever answered at an address. And `replace` asked whether a node could be spared before it took the directory's lock.
 

@@ -1,7 +1,7 @@
 # A14: `import` lost documents and said that all went well
 
 **How it showed.** It exited with 0 after loading 2 of 2,000 rows of CSV that had an open quote, and 40 of 41 documents of which two shared an id. `--documents-only` began
-every version at 1, and one long routing ended an import with thousands of sound lines left out (`testing/reproducers/import_loses_documents.py`).
+every version at 1, and one long routing ended an import with thousands of sound lines left out (`testing/reproducers/import/import_loses_documents.py`).
 
 **The cause.** The CSV library never refuses anything. A write with a routing replaces a document that has none. Nothing counted the copy, and a refusal of a whole bulk ended the run.
 

@@ -1,7 +1,7 @@
 # A15: An update kept the old number
 
 **How it showed.** A patch from `1.10` to `1.1`, or from `12345678901234567.01` to `12345678901234567.02`, was answered with `updated` and a new version, but
-the document kept the old number and was found only by that (`testing/reproducers/update_keeps_the_old_number.py`).
+the document kept the old number and was found only by that (`testing/reproducers/writes/update_keeps_the_old_number.py`).
 
 **The cause.** A merge compared fractions as doubles, and kept the old text of what it took for equal. But sources, keywords and longs go by the text.
 

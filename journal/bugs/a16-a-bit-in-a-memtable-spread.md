@@ -3,7 +3,7 @@
 ## How it showed
 
 A price changed by one bit in a node's memory. It was served, flushed under a good checksum, and copied to both peers when their disks were replaced
-(`testing/reproducers/memtable_bit_flip_spreads.py`).
+(`testing/reproducers/storage/memtable_bit_flip_spreads.py`).
 
 ## The cause
 

@@ -1,7 +1,7 @@
 # A17: a rolled back coordinator was silent
 
 **How it showed.** With one member wiped, another put back to an older copy and the third behind, the coordinator gave the same epochs out again.
-Gateways acknowledged them at once, and replicas mixed the two histories. See `testing/reproducers/rolled_back_coordinator_is_silent.py`. That is one lost
+Gateways acknowledged them at once, and replicas mixed the two histories. See `testing/reproducers/consensus/rolled_back_coordinator_is_silent.py`. That is one lost
 disk more than the promises allow, but other nodes knew better.
 
 **The cause.** Nobody compared the coordinator's last epoch with those that the other nodes had seen.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With one bad bit in each replica of a partition, `salvage` wrote a backup of no documents (`testing/reproducers/three_damaged_replicas_lose_all.py`).
+With one bad bit in each replica of a partition, `salvage` wrote a backup of no documents (`testing/reproducers/storage/three_damaged_replicas_lose_all.py`).
 
 ## The cause
 

@@ -2,8 +2,8 @@
 
 **How it showed.** A node came back at an address that another had just had, or a name server gave an old record. A member was then a
 majority by itself, and old data was served as fresh. A batch was sealed with one copy. A dead node was `serving`, and health green.
-See `testing/reproducers/one_member_counts_twice.py`, `testing/reproducers/one_stager_counts_twice.py`,
-`testing/reproducers/dead_node_serves_at_reused_address.py` and `testing/reproducers/swapped_pod_address_is_green.py`.
+See `testing/reproducers/consensus/one_member_counts_twice.py`, `testing/reproducers/consensus/one_stager_counts_twice.py`,
+`testing/reproducers/consensus/dead_node_serves_at_reused_address.py` and `testing/reproducers/consensus/swapped_pod_address_is_green.py`.
 
 **The cause.** Calls went to addresses, and every majority counted replies. Nothing said who had answered. A connection that worked was kept
 for good, so a name was never looked up again.

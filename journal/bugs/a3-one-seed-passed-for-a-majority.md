@@ -1,8 +1,8 @@
 # A3: one seed passed for a majority
 
 **How it showed.** A member that ran for three seconds with itself as its only seed elected itself and forked the log, and epochs later went
-back. A gateway with one seed served that member's old watermark as fresh. See `testing/reproducers/member_with_one_seed_forks_the_log.py` and
-`testing/reproducers/one_seed_passes_for_a_majority.py`.
+back. A gateway with one seed served that member's old watermark as fresh. See `testing/reproducers/consensus/member_with_one_seed_forks_the_log.py` and
+`testing/reproducers/consensus/one_seed_passes_for_a_majority.py`.
 
 **The cause.** The size of a majority came from the settings, and nothing compared those with the cluster.
 

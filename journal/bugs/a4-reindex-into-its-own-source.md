@@ -1,7 +1,7 @@
 # A4: `_reindex` wrote into its own source
 
 **How it showed.** With an alias or a wildcard on either side, it put old versions over acknowledged edits and brought deleted documents
-back: `testing/reproducers/reindex_into_its_own_source.py`. So did a destination's alias that was switched to the source midway.
+back: `testing/reproducers/reindex/reindex_into_its_own_source.py`. So did a destination's alias that was switched to the source midway.
 
 **The cause.** Source and destination were compared as they were spelt, and the destination's name was looked up for each batch.
 

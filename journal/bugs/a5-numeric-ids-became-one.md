@@ -1,7 +1,7 @@
 # A5: Numeric ids became one
 
 **How it showed.** A `_bulk` of 1,000 documents with 22-digit numbers for ids was acknowledged, and left one document. `1.10` and `1.1` were
-one id too. Routings, `_mget`, the `ids` query and a script's `params` lost their digits likewise (`testing/reproducers/bulk_numeric_ids_collide.py`).
+one id too. Routings, `_mget`, the `ids` query and a script's `params` lost their digits likewise (`testing/reproducers/writes/bulk_numeric_ids_collide.py`).
 
 **The cause.** A request's JSON became a tree that holds a number in 64 bits, and the id was that number written out again.
 

@@ -1,7 +1,7 @@
 # A6: A delete ignored what it was told to leave
 
 **How it showed.** `_delete_by_query?q=NOT _index:keep` deleted everything, and so did `/logs-*,-logs-kep/`:
-`testing/reproducers/delete_by_query_ignores_exclusion.py`.
+`testing/reproducers/by-query/delete_by_query_ignores_exclusion.py`.
 
 **The cause.** A lenient query took every refusal for "no match", even one that only said "not supported here". Under a `NOT` that is
 "every match". And an exclusion that named no index was passed over.
@@ -32,7 +32,7 @@ All three tests failed before.
 
 ## A fuzzy word in a column
 
-**How it showed.** OpenSearch finds a fuzzy word in a keyword with only `doc_values`, and a lenient search here did not: `testing/reproducers/lenient_fuzzy_misses_doc_values.py`.
+**How it showed.** OpenSearch finds a fuzzy word in a keyword with only `doc_values`, and a lenient search here did not: `testing/reproducers/search/lenient_fuzzy_misses_doc_values.py`.
 
 **The cause.** Such a field has no dictionary, and a fuzzy word was only ever replaced by words from one.
 

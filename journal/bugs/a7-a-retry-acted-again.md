@@ -1,7 +1,7 @@
 # A7: A retry with its key acted again
 
 **How it showed.** The second copy of a `DELETE /index` destroyed the index that had been made since. The second copy of a write created its
-deleted index again: `testing/reproducers/retry_with_key_acts_again.py`.
+deleted index again: `testing/reproducers/writes/retry_with_key_acts_again.py`.
 
 **The cause.** Only batches had keys, and those were looked at last, after indexes and fields had been created for them.
 

@@ -1,6 +1,6 @@
 # A8: A restore into many groups took small nodes past their memory
 
-**How it showed.** One document of 350,000 keywords and a million numbers was restored into 32 groups, on three nodes of 768M: `testing/reproducers/restore_passes_memory.py`. It had been
+**How it showed.** One document of 350,000 keywords and a million numbers was restored into 32 groups, on three nodes of 768M: `testing/reproducers/backups/restore_passes_memory.py`. It had been
 [a known cost](a8-what-was-accepted-was-later-refused.md) of letting such a document be restored at all. Each node took 2 GB, and 2.5 GB for a patch of it.
 
 **The cause.** Every group's row has all of a document's covered values. They take 7 MB in a feed, and some 32 MB as columns. A node held them once for each of its groups, at every step:
@@ -42,7 +42,7 @@ the first document took 12 s to restore, where a release build had taken 18 s, a
 ## What is still open
 
 A document that is too large for a node *once* is not helped. One of 10 million postings, which only larger nodes would have let grow so, takes nodes of 768M past that when it is restored:
-`testing/reproducers/outgrown_restore_passes_memory.py`. Nothing there is held twice that could be shared, and its postings [cannot be made over several epochs](a8-what-was-accepted-was-later-refused.md#later-fields-that-multiply-a-document) without another store.
+`testing/reproducers/backups/outgrown_restore_passes_memory.py`. Nothing there is held twice that could be shared, and its postings [cannot be made over several epochs](a8-what-was-accepted-was-later-refused.md#later-fields-that-multiply-a-document) without another store.
 
 ## Attacked
 

@@ -1,6 +1,6 @@
 # A8: Later fields times many groups took a node past its memory
 
-**How it showed.** With a write key, a `_reindex` or a patch of one document of a megabyte took nodes of 1G past that within seconds: `testing/reproducers/later_fields_times_groups_pass_memory.py`.
+**How it showed.** With a write key, a `_reindex` or a patch of one document of a megabyte took nodes of 1G past that within seconds: `testing/reproducers/overload/later_fields_times_groups_pass_memory.py`.
 
 **The cause.** An [outgrown](a8-what-was-accepted-was-later-refused.md#later-fields-that-multiply-a-document) document may always be as large as it has been indexed already, and that was measured in one group's row.
 A copy was excused all the fields that its source index has, also those that came after the original. And a document has a row only in the groups of its id and its terms. So one without words could be

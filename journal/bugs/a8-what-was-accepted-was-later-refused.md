@@ -2,8 +2,8 @@
 
 **How it showed.** Whole backups could not be restored: of an index with n-grams, into more groups, after a mapping had grown wide, or with a document beyond a small
 gateway's limit on a body. A deeply nested template stopped every backup. Growth also made a document uneditable. See
-`testing/reproducers/backup_of_ngram_index_cannot_be_restored.py`, `testing/reproducers/growth_makes_documents_too_costly.py`, `testing/reproducers/accepted_writes_spoil_backups.py`,
-`testing/reproducers/accepted_contents_defeat_backup_or_restore.py` and `testing/reproducers/restore_refuses_grown_document.py`.
+`testing/reproducers/backups/backup_of_ngram_index_cannot_be_restored.py`, `testing/reproducers/overload/growth_makes_documents_too_costly.py`, `testing/reproducers/backups/accepted_writes_spoil_backups.py`,
+`testing/reproducers/backups/accepted_contents_defeat_backup_or_restore.py` and `testing/reproducers/backups/restore_refuses_grown_document.py`.
 
 **The cause.** A document's price rises with the groups and the fields, and its limit does not. The loader took "send smaller bulks" for a bad document. The backup
 parsed templates inside its own levels of JSON, and showed a `null_value` through a double.
@@ -40,9 +40,9 @@ Backups went from the last release's command and cluster into this build, and fr
 
 ## Later fields that multiply a document
 
-**How it showed.** A text of 400,000 words gained 24 multi-fields, and a patch of one number beside it got a 400: `testing/reproducers/multi_fields_make_a_document_unpatchable.py`.
+**How it showed.** A text of 400,000 words gained 24 multi-fields, and a patch of one number beside it got a 400: `testing/reproducers/writes/multi_fields_make_a_document_unpatchable.py`.
 The first fix made such an edit without the later fields. That was a wrong answer, since they did not find a document that had been acknowledged after they were mapped, and
-an edit of the text itself or an `_update_by_query` was still refused: `testing/reproducers/edit_leaves_later_fields_empty.py`.
+an edit of the text itself or an `_update_by_query` was still refused: `testing/reproducers/mappings/edit_leaves_later_fields_empty.py`.
 
 **The cause.** An edit indexes the whole document by the present mapping, and reading one could cost only twice the limit. Some bound must stay: with 999 multi-fields
 the patch would make 400 million postings, which no node can hold. But this one was far below what a node can bear. What the later fields added to the groups' rows had no bound at all.
@@ -73,4 +73,4 @@ That fix brought two bugs: [a client could repeat the wait](a8-outgrown-edits-to
 
 Three documents of 20,000 words were written by `de33e19` and given 150 multi-fields. At version 6 both builds refused their patch, and this one deleted one. After the upgrade, with nodes of 8G, 2G and 768M, the smallest
 gateway refused a patch, the largest made it, and then the smallest did too. The replicas logged no difference, since the bound goes through the log. The index was regrouped, and a backup restored into nodes of 768M,
-where that document was patched and deleted. One that had never been indexed in the later fields was restored, but its patch got the 400 there. `testing/reproducers/large_document_stalls_regrouping_under_writes.py` holds.
+where that document was patched and deleted. One that had never been indexed in the later fields was restored, but its patch got the 400 there. `testing/reproducers/regrouping/large_document_stalls_regrouping_under_writes.py` holds.

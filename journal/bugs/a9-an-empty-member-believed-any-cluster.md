@@ -1,8 +1,8 @@
 # A9: an empty member believed any cluster
 
 **How it showed.** A cluster was founded anew at the same addresses. A gateway that was left over gave it the old watermark, so it never served.
-A node with an old directory was let in, and its documents were served. See `testing/reproducers/empty_member_believes_another_cluster.py` and
-`testing/reproducers/old_clusters_disk_is_served_by_the_new.py`.
+A node with an old directory was let in, and its documents were served. See `testing/reproducers/consensus/empty_member_believes_another_cluster.py` and
+`testing/reproducers/consensus/old_clusters_disk_is_served_by_the_new.py`.
 
 **The cause.** Clusters were compared only if both sides had one, and an empty disk has none until it registers. A node also took the name that
 came with its registration, without looking at its own. The same gap let an empty member recover from another cluster's log.

@@ -1,7 +1,7 @@
 # B1: A facet went by what a later epoch had done to a column
 
 **How it showed.** A facet counted 5,625 where the total was 6,000, or the search panicked, while a write brought a field's first
-document with two values: `testing/reproducers/facet_miscounts_while_a_field_turns_multivalued.py`.
+document with two values: `testing/reproducers/search/facet_miscounts_while_a_field_turns_multivalued.py`.
 
 **The cause.** A snapshot sees a prefix of a memtable's rows, but asked the live column whether any row has several values. A pass asks
 twice for each batch of matches: whether to look rows up, and how to count. A later epoch could change the answer in between.

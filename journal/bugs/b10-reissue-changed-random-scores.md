@@ -1,7 +1,7 @@
 # B10: A reissue changed random scores
 
 **How it showed.** Splitting a hot term changed the seeded `random_score` of documents that nobody had written, and so what passed a `min_score`:
-`testing/reproducers/splitting_a_term_changes_random_scores.py`.
+`testing/reproducers/regrouping/splitting_a_term_changes_random_scores.py`.
 
 **The cause.** The score was said to go by `_seq_no`, but hashed the version's seq. Those differ after a reissue, and the groups knew only the seq.
 

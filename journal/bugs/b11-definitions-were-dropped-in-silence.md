@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`testing/reproducers/definitions_dropped_in_silence.py` sends eight definitions. Each got a 200, and a search that OpenSearch answers with one hit then found none.
+`testing/reproducers/mappings/definitions_dropped_in_silence.py` sends eight definitions. Each got a 200, and a search that OpenSearch answers with one hit then found none.
 
 ## The cause and the fix
 

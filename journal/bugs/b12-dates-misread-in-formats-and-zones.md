@@ -1,7 +1,7 @@
 # B12: Dates were misread in formats and zones
 
 **How it showed.** Ranges, buckets and pages were wrong where a date had a `format` or a `time_zone`, and a day with two midnights had two buckets:
-`testing/reproducers/dates_misread_in_formats_and_zones.py`.
+`testing/reproducers/mappings/dates_misread_in_formats_and_zones.py`.
 
 **The cause.** Each option read its dates in its own way. Two guessed from a date's letters whether it had an offset, some forgot the format, and
 `date_histogram` had a second, smaller language of formats.

@@ -1,6 +1,6 @@
 # B13: Corners of queries gave other answers than OpenSearch's
 
-**How it showed.** Thirteen requests got a 200 with other hits, scores or sums: `testing/reproducers/corners_of_queries_answer_wrongly.py`.
+**How it showed.** Thirteen requests got a 200 with other hits, scores or sums: `testing/reproducers/search/corners_of_queries_answer_wrongly.py`.
 
 **The causes, and the fixes.** Each was a rule of Lucene's or OpenSearch's that had not been copied. OpenSearch 3.9 was asked about each, and about its neighbours.
 
@@ -36,7 +36,7 @@ expressions. 180 query strings agreed with OpenSearch. Two things differed, and 
 
 ## Analyzers on fields that are no text
 
-**How it showed.** `testing/reproducers/analyzers_on_other_fields_differ.py`. Of 552 such queries that were put to OpenSearch 3.9, 61 differed, some in their hits.
+**How it showed.** `testing/reproducers/analysis/analyzers_on_other_fields_differ.py`. Of 552 such queries that were put to OpenSearch 3.9, 61 differed, some in their hits.
 
 **The causes, and the fixes.**
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In `testing/reproducers/top_hits_forget_their_search.py`, `top_hits` ignored the search's `rescore` and its named queries, highlighted the
+In `testing/reproducers/search/top_hits_forget_their_search.py`, `top_hits` ignored the search's `rescore` and its named queries, highlighted the
 bucket's key and the words of a `filter`, and marked nothing under `global`. The inner hits of a `collapse` had no `matched_queries`.
 
 ## The cause

@@ -1,7 +1,7 @@
 # B15: A search of several indexes refused mapped fields
 
 **How it showed.** `nested`, the queries on points, `terms_set` and score functions got a 400 that said that their field was not mapped, as soon as an alias had
-a second index: `testing/reproducers/several_indexes_refuse_mapped_fields.py`. A raised `max_result_window` was not obeyed either.
+a second index: `testing/reproducers/search/several_indexes_refuse_mapped_fields.py`. A raised `max_result_window` was not obeyed either.
 
 **The cause.** The search was first compiled against an empty mapping, only to learn its size, order and limit.
 

@@ -1,7 +1,7 @@
 # B16: `_meta` and settings had no history
 
 **How it showed.** `GET _mapping` showed the new `_meta` of a change without its fields, a later read could show the older value again, and a backup had the settings of no epoch
-(`testing/reproducers/mapping_is_read_half_changed.py`, `testing/reproducers/mapping_shows_an_unconfirmed_epoch.py`, `testing/reproducers/guess_shows_an_older_mapping.py`).
+(`testing/reproducers/mappings/mapping_is_read_half_changed.py`, `testing/reproducers/mappings/mapping_shows_an_unconfirmed_epoch.py`, `testing/reproducers/mappings/guess_shows_an_older_mapping.py`).
 
 **The cause.** A read takes its index from a catalog that is as new as the last sealed epoch, and wound back only the fields and objects.
 

@@ -1,7 +1,7 @@
 # B17: A stale answer left after its five seconds
 
 **How it showed.** A gateway that was cut off sent an answer over 20 s after its snapshot had been replaced:
-`testing/reproducers/stale_answer_leaves_after_five_seconds.py`.
+`testing/reproducers/search/stale_answer_leaves_after_five_seconds.py`.
 
 **The cause.** The view's age was checked when the documents had been read. Writing, filtering, indenting and compressing the answer came after that.
 

@@ -1,7 +1,7 @@
 # B18: A scroll chased an alias that was switched again and again
 
 **How it showed.** Found by the check of promises, with seeds 4138 and 4321. With no fault, a scroll of an alias got a 503 after 2 s, while that alias was switched about three times a second and each old index deleted.
-In `testing/reproducers/scroll_chases_a_switched_alias.py` each epoch has a switch, and no scroll began until they ended.
+In `testing/reproducers/paging/scroll_chases_a_switched_alias.py` each epoch has a switch, and no scroll began until they ended.
 
 **The cause.** A pin ends with its index, and [a scroll that loses its pin before its first page begins again](b18-scroll-saw-half-an-alias-switch.md). Its attempts wait for the same epochs as the switches do, so the two fall into step.
 
@@ -28,5 +28,5 @@ Copies by a query and scrolls ran through an alias that was switched 262 times, 
 Nothing, from cluster version 8 on. There the second attempt takes a pin that belongs to no index (`Intent::OpenScroll`), and chooses its indexes in the pinned epoch, so it cannot lose. The first attempt
 still pins an index, so that deleting the index frees its disk at once. The rest of this section is about version 7.
 
-The two siblings that try until their `timeout` break the promise that requests succeed. `testing/reproducers/moving_aliases_starve_scrolls_and_queries.py` is expected to fail: with no fault, a scroll of a pattern got a 503
+The two siblings that try until their `timeout` break the promise that requests succeed. `testing/reproducers/paging/moving_aliases_starve_scrolls_and_queries.py` is expected to fail: with no fault, a scroll of a pattern got a 503
 while four of its aliases kept moving. The script also sends updates by a query to an index that keeps being replaced. On a busy machine one of those got a 503 too. More often they lose the index after they have begun, and get a 404, a 409 or a 504.

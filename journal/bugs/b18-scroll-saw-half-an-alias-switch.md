@@ -1,7 +1,7 @@
 # B18: A scroll saw half of an alias's switch
 
 **How it showed.** A scroll of an alias got a 404 for an index that it never named, while one request moved the alias and deleted the old index
-(`testing/reproducers/scroll_sees_half_an_alias_switch.py`). The by-query requests and `_reindex` begin in the same way.
+(`testing/reproducers/paging/scroll_sees_half_an_alias_switch.py`). The by-query requests and `_reindex` begin in the same way.
 
 **The cause.** The alias was looked up at one epoch, and the index that it stood for was pinned by its own name at a later one.
 

@@ -1,6 +1,6 @@
 # B19: The retry of an applied write was told that it never would be
 
-**How it showed.** While the disks were short, it got the 429 that means "not applied": `testing/reproducers/keyed_retry_is_told_never_applied.py`.
+**How it showed.** While the disks were short, it got the 429 that means "not applied": `testing/reproducers/writes/keyed_retry_is_told_never_applied.py`.
 
 **The cause.** The gateway refused before anybody had looked at the key.
 

@@ -1,7 +1,7 @@
 # B2: A 400 or a 503 after much was applied
 
 **How it showed.** A plain `_delete_by_query` of large documents deleted 596 and answered 400. A `_reindex` with one unfit document
-did likewise, and `PUT _settings` changed the indexes before the one that refused: `testing/reproducers/refused_but_half_applied.py`.
+did likewise, and `PUT _settings` changed the indexes before the one that refused: `testing/reproducers/writes/refused_but_half_applied.py`.
 
 **The cause.** The failure of an item became the status of the request, even if it only said that the epoch's budget was spent. Settings took
 one proposal for each index.

@@ -1,7 +1,7 @@
 # B3: A sound write got another client's error
 
 **How it showed.** Writes to `shop` got a 400 about an alias of `logs-2`, and one item's index failed a whole `_bulk`:
-`testing/reproducers/write_gets_another_clients_error.py`.
+`testing/reproducers/writes/write_gets_another_clients_error.py`.
 
 **The cause.** When a batch was turned away, all of its requests were aimed again, and the first error was sent to every one. And the
 coordinator's refusal to create an index was taken for a failure of the request.

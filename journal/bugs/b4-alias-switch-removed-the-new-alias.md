@@ -1,7 +1,7 @@
 # B4: A switch removed the alias that it had just added
 
 **How it showed.** `[add shop-2 shop, remove shop-* shop]` was acknowledged, and left no alias. The next write made an index called `shop`
-(`testing/reproducers/alias_switch_removes_the_new_alias.py`).
+(`testing/reproducers/mappings/alias_switch_removes_the_new_alias.py`).
 
 **The cause.** Each action went by what the actions before it had left. OpenSearch looks every `remove` up in the aliases as they were before the request.
 

@@ -1,7 +1,7 @@
 # B5: A partial update left unmapped the fields that its document had while they were ignored
 
 **How it showed.** A document was written while `dynamic` was `false`, and patched once it was `true`. It was not found by its older field:
-`testing/reproducers/patch_leaves_an_ignored_field_unmapped.py`. OpenSearch maps all of the merged document, and nothing if the patch changes nothing.
+`testing/reproducers/mappings/patch_leaves_an_ignored_field_unmapped.py`. OpenSearch maps all of the merged document, and nothing if the patch changes nothing.
 
 **The cause.** Only gateways add fields, and they saw only the patch. A partition cannot hand the item back, as a bulk's items share an epoch.
 

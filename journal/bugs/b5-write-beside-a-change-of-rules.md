@@ -1,6 +1,6 @@
 # B5: A write beside a change from `strict` to `true` could not be found
 
-**How it showed.** It was acknowledged, and its new field was never indexed: `testing/reproducers/write_beside_strict_to_dynamic_is_unsearchable.py`.
+**How it showed.** It was acknowledged, and its new field was never indexed: `testing/reproducers/mappings/write_beside_strict_to_dynamic_is_unsearchable.py`.
 
 **The cause.** All batches of an epoch are applied by the mapping that it ends with. A batch that came before the change in the same epoch was
 admitted under the old rules, by which its gateway had looked for no new fields, and applied under the new, by which the partition trusts that it has.

@@ -1,7 +1,7 @@
 # B6: Paging lost hits at the end of a range
 
 **How it showed.** With `search_after`, paging ended early or never, once a page ended on an `unsigned_long` of 0 or on an integer's maximum:
-`testing/reproducers/paging_loses_hits_at_the_end_of_a_range.py`.
+`testing/reproducers/paging/paging_loses_hits_at_the_end_of_a_range.py`.
 
 **The cause.** A missing number is shown as the end of its type's range, but sorted beyond a real one there. `search_after` took that number for "missing", so
 the next page began at another place than where the last had ended.

@@ -3,7 +3,7 @@
 [The last section](#the-contract-changed) replaces all that this says of ticks and of an epoch's time of day.
 
 **How it showed.** Pages under a pit skipped and repeated documents, with `now` in a range or a decay without an `origin`. Two equal searches in one
-`_msearch` got different scores: `testing/reproducers/now_moves_under_a_pit.py`.
+`_msearch` got different scores: `testing/reproducers/paging/now_moves_under_a_pit.py`.
 
 **The cause.** Each search's body read the clock for itself, and so did the bodies of its `top_hits` and `inner_hits`.
 
@@ -97,7 +97,7 @@ Points in time of both releases were searched and listed through old, upgraded a
 ## Searches that wait
 
 Comparing the documents with those of `de33e19` showed that this cost is a promise made weaker. They let any search stop for at most 100 ms when a zone fails, and go on beside a huge bulk or an epoch that cannot be applied.
-The tester of the promises found it too, with `testing/reproducers/searches_with_now_stop_with_writes.py`: they took 0.42 s in an election, and 23 of 100 with a `timeout` of 1 s failed beside a bulk of 28 MB.
+The tester of the promises found it too, with `testing/reproducers/search/searches_with_now_stop_with_writes.py`: they took 0.42 s in an election, and 23 of 100 with a `timeout` of 1 s failed beside a bulk of 28 MB.
 So it is an open bug, and `a_read_of_now_does_not_wait_for_an_election` is expected to fail.
 
 No fix keeps all three promises. While no epoch becomes visible, two equal searches a second apart read the same one. If both follow the gateway's clock, their answers differ, which the contract forbids.

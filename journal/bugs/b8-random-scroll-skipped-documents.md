@@ -1,7 +1,7 @@
 # B8: A scroll in random order skipped documents
 
 **How it showed.** A scroll or a pit with an unseeded `random_score` missed a third of the documents, and gave others twice:
-`testing/reproducers/random_scroll_skips_documents.py`.
+`testing/reproducers/paging/random_scroll_skips_documents.py`.
 
 **The cause.** Each compilation of the query drew a new seed, so each page was cut from another order.
 

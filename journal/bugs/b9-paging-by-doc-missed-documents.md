@@ -1,7 +1,7 @@
 # B9: Paging by `_doc` missed documents that nobody wrote
 
 **How it showed.** With `search_after` by `_doc` and no point in time, a third of an index at rest was missed, or came twice:
-`testing/reproducers/paging_by_doc_misses_after_reissue.py`.
+`testing/reproducers/paging/paging_by_doc_misses_after_reissue.py`.
 
 **The cause.** `_doc` is a version's seq. Splitting a hot term, or regrouping, reissues documents under new seqs between two pages.
 
@@ -18,7 +18,7 @@ To sort by `_seq_no` instead would have been steady, but postings are not in tha
 
 ## Paging by `from`
 
-**How it showed.** With nobody writing, hits that tie moved between two pages: `testing/reproducers/paging_by_from_misses_after_reissue.py`.
+**How it showed.** With nobody writing, hits that tie moved between two pages: `testing/reproducers/paging/paging_by_from_misses_after_reissue.py`.
 
 **The cause.** Ties fell by seq, and a reissue gives a new one.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Nodes that were stopped twice while they replayed a large epoch never served again (`testing/reproducers/stopping_twice_makes_poison.py`).
+Nodes that were stopped twice while they replayed a large epoch never served again (`testing/reproducers/storage/stopping_twice_makes_poison.py`).
 
 ## The cause
 

@@ -1,8 +1,8 @@
 # C10: an old machine ousted its successor
 
 **How it showed.** A replaced machine came back with an empty disk, or a removed one came back after its name had been given out again. It
-registered, and the healthy node of that name stopped for good. See `testing/reproducers/old_machine_evicts_its_replacement.py` and
-`testing/reproducers/removed_node_ousts_its_successor.py`.
+registered, and the healthy node of that name stopped for good. See `testing/reproducers/consensus/old_machine_evicts_its_replacement.py` and
+`testing/reproducers/consensus/removed_node_ousts_its_successor.py`.
 
 **The cause.** An empty directory was always taken for a replacement, and the roster forgot a removed node's address when its name was used again.
 
@@ -21,7 +21,7 @@ while the old process still runs is refused, and must be started again. One rule
 
 ## Attacked
 
-An old machine with an *empty* disk still took the name while its successor was down, as `testing/reproducers/old_machine_takes_the_name_of_a_successor_that_is_down.py` showed.
+An old machine with an *empty* disk still took the name while its successor was down, as `testing/reproducers/consensus/old_machine_takes_the_name_of_a_successor_that_is_down.py` showed.
 The cluster sees the same name, address and empty directory as when an operator replaces the successor on the former machine. So only the operator can tell the two apart.
 
 A node with an empty directory now reads the roster before it takes a name that is in use. If its address is among those that this name has replaced, it waits, and logs why.

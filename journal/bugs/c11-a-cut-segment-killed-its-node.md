@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The process ended with SIGBUS, and logged nothing (`testing/reproducers/truncated_segment_kills_node.py`).
+The process ended with SIGBUS, and logged nothing (`testing/reproducers/storage/truncated_segment_kills_node.py`).
 
 ## The cause
 

@@ -1,7 +1,7 @@
 # C12: a repartitioning and clients' writes starved each other
 
-**How it showed.** With `--memory 1G`, writes of 100 KB got a 503 throughout a repartitioning (`testing/reproducers/repartitioning_refuses_large_writes.py`). Under 160 edits a second of
-15 KB each, it never ended (`testing/reproducers/repartitioning_never_ends_under_writes.py`).
+**How it showed.** With `--memory 1G`, writes of 100 KB got a 503 throughout a repartitioning (`testing/reproducers/regrouping/repartitioning_refuses_large_writes.py`). Under 160 edits a second of
+15 KB each, it never ended (`testing/reproducers/regrouping/repartitioning_never_ends_under_writes.py`).
 
 **The cause.** The transfer was charged to the throttle of large writes, and was never refused by it, so they waited for it. And it waited for small writes, which did not wait for it.
 Every row that is written must be sent too, so once the writes took half of the rate, the cursor fell behind for good.

@@ -1,8 +1,8 @@
 # C13: Large documents stalled a regrouping, and a hot term's move
 
 **How it showed.** With 16 partitions and other writes going on, an index with one document of 6 MB was never regrouped
-(`testing/reproducers/large_document_stalls_regrouping_under_writes.py`). In an idle cluster, a hot term that twelve large documents had was never moved
-(`testing/reproducers/large_documents_stall_a_hot_terms_move.py`). A client's patch or deletion of such a document failed likewise, and was told to send smaller bulks.
+(`testing/reproducers/regrouping/large_document_stalls_regrouping_under_writes.py`). In an idle cluster, a hot term that twelve large documents had was never moved
+(`testing/reproducers/regrouping/large_documents_stall_a_hot_terms_move.py`). A client's patch or deletion of such a document failed likewise, and was told to send smaller bulks.
 
 **The cause.** A reissue is paid from the epoch's reserve, which shrinks with the partitions that the epoch writes to. And the sweep of a hot term never sent a costly one alone.
 

@@ -1,7 +1,7 @@
 # C14: After a bulk load, restarted replicas refused all writes
 
 **How it showed.** A rolling restart of small nodes after a load made every write fail for 10 s, while health was green:
-`testing/reproducers/restarted_replicas_refuse_all_writes.py`.
+`testing/reproducers/regrouping/restarted_replicas_refuse_all_writes.py`.
 
 **The cause.** A start reads back the whole staging log, which is trimmed a file at a time and so holds up to 16 MB of slices that were released long ago. They counted
 against the bound on staged bytes until their deadlines.

@@ -1,7 +1,7 @@
 # C15: searches under a point in time waited out an election
 
 **How it showed.** With the leader frozen, a search under an idle pit got a 503 after its 250 ms, while the same search without it was answered
-(`testing/reproducers/pit_search_waits_for_election.py`).
+(`testing/reproducers/consensus/pit_search_waits_for_election.py`).
 
 **The cause.** An answer promises that the pit lasts another keep-alive, and only the leader could record that.
 

@@ -1,6 +1,6 @@
 # C16: Names with commas were not waited for
 
-**How it showed.** `epochal nodes remove a2,b2` exited with 0 while a2 still held replicas (`testing/reproducers/remove_with_commas_is_done_early.py`).
+**How it showed.** `epochal nodes remove a2,b2` exited with 0 while a2 still held replicas (`testing/reproducers/operations/remove_with_commas_is_done_early.py`).
 
 **The cause.** The gateway split the names, but the command waited for a node called `a2,b2`, and found none.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`damage_found` stayed 0 when a node found its identity or the coordinator's files damaged at its start (`testing/reproducers/damage_at_start_is_not_counted.py`).
+`damage_found` stayed 0 when a node found its identity or the coordinator's files damaged at its start (`testing/reproducers/storage/damage_at_start_is_not_counted.py`).
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 Since [seats are vacated](../repair/vacating-a-seat.md), this is left only for a restart within 30 seconds of the zone's loss.
 
-**How it shows.** Zone c is down, and b is killed and started again. It waits to hear from c, and a alone is no majority (`testing/reproducers/zone_down_restart.py`, which is expected to fail).
+**How it shows.** Zone c is down, and b is killed and started again. It waits to hear from c, and a alone is no majority (`testing/reproducers/consensus/zone_down_restart.py`, which is expected to fail).
 
 **Why three members cannot cure it.** Take two histories, in which a leads at first.
 

@@ -1,8 +1,8 @@
 # C2: members that had new addresses never met again
 
 **How it showed.** After two members had been replaced at new addresses, a power cut stopped the cluster for good
-(`testing/reproducers/replaced_members_never_meet_after_power_cut.py`). So, often, did giving all machines new addresses while they were down
-(`testing/reproducers/members_at_new_addresses_lose_each_other.py`). Every seed was right.
+(`testing/reproducers/consensus/replaced_members_never_meet_after_power_cut.py`). So, often, did giving all machines new addresses while they were down
+(`testing/reproducers/consensus/members_at_new_addresses_lose_each_other.py`). Every seed was right.
 
 **The cause.** Any roster took the place of the seeds. But a member that has just started has only its snapshot's roster, and even the newest has the old address
 of a member that has yet to register. The members then called dead addresses, and without a leader no better roster could come.

@@ -1,7 +1,7 @@
 # C3: deletes filled every disk
 
-**How it showed.** Deletes of ids that did not exist (`testing/reproducers/deletes_fill_disks_for_good.py`), or the one `_delete_by_query` that the 429
-recommends (`testing/reproducers/delete_by_query_fills_disks.py`), took the last byte of all three disks. Then searches failed, and so did deleting the index.
+**How it showed.** Deletes of ids that did not exist (`testing/reproducers/storage/deletes_fill_disks_for_good.py`), or the one `_delete_by_query` that the 429
+recommends (`testing/reproducers/storage/delete_by_query_fills_disks.py`), took the last byte of all three disks. Then searches failed, and so did deleting the index.
 
 **The cause.** A request that only deletes was let through without any limit, though it is staged, logged and kept as a tombstone before it frees anything.
 

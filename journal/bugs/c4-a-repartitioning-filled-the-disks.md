@@ -1,7 +1,7 @@
 # C4: a repartitioning filled the disks by itself
 
 **How it showed.** With no client writing, the transfer to new partitions took the reserve and then all the rest, and not even an index could be deleted
-(`testing/reproducers/repartitioning_overruns_the_reserve.py`, `testing/reproducers/repartitioning_fills_disks.py`).
+(`testing/reproducers/storage/repartitioning_overruns_the_reserve.py`, `testing/reproducers/storage/repartitioning_fills_disks.py`).
 
 **The cause.** Room was looked at before the change began, and never again.
 

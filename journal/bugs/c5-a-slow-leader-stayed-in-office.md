@@ -1,7 +1,7 @@
 # C5: a leader on a bad link stayed in office
 
-**How it showed.** With the leader 1.5 s away (`testing/reproducers/slow_leader_stops_writes.py`), or behind a link that loses large packets
-(`testing/reproducers/leader_behind_a_black_hole.py`), writes through the two healthy zones took seconds or failed.
+**How it showed.** With the leader 1.5 s away (`testing/reproducers/consensus/slow_leader_stops_writes.py`), or behind a link that loses large packets
+(`testing/reproducers/consensus/leader_behind_a_black_hole.py`), writes through the two healthy zones took seconds or failed.
 
 **The cause.** Followers were loyal for as long as heartbeats came, however late. Behind a black hole they still came, while the leader's replies
 were stuck on another connection, behind a large one.

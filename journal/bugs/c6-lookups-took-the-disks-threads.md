@@ -1,8 +1,8 @@
 # C6: lookups of dead peers' names took the threads that sync the disk
 
 **How it showed.** A zone failed, and the name servers fell silent with it. The two zones that were left stopped taking writes
-(`testing/reproducers/silent_name_server_stops_surviving_zones.py`). With only the first of two name servers down, no connection was ever made
-again, though every name resolved (`testing/reproducers/slow_lookup_keeps_nodes_apart.py`).
+(`testing/reproducers/consensus/silent_name_server_stops_surviving_zones.py`). With only the first of two name servers down, no connection was ever made
+again, though every name resolved (`testing/reproducers/consensus/slow_lookup_keeps_nodes_apart.py`).
 
 **The cause.** Each attempt to connect looked its name up afresh, in the pool that also did the disk's jobs. The attempt was given up after 1 s, but
 its lookup kept a thread for 5 to 20 s, and its answer was thrown away.

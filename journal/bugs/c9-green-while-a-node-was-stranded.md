@@ -1,7 +1,7 @@
 # C9: health was green while a node was stranded, and while no write was taken
 
 **How it showed.** A data node that could be called, but could call nobody, said `serving` hundreds of epochs behind the watermark. With two
-such nodes no write was taken, and health was still green (`testing/reproducers/stranded_node_is_green.py`).
+such nodes no write was taken, and health was still green (`testing/reproducers/consensus/stranded_node_is_green.py`).
 
 **The cause.** A node compares itself with the newest epoch that it has heard of, and the gateway took its word. Nothing looked at the watermark's age.
 A member of the coordinator that had lost its peers said `serving` too.

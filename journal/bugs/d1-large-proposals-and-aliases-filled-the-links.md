@@ -32,4 +32,4 @@ A large change to the catalog may take up to a second longer to get past a leade
 ## Attacked
 
 On real processes, 635 random steps made, deleted and made again four indexes, changed their aliases and mappings, and opened points in time, while nodes were killed or frozen in turn. In 790 looks,
-every gateway showed just the aliases and fields that it should. A cluster of mixed builds was not tried: nothing is left out before version 7. `testing/reproducers/deleted_mappings_travel_again.py` holds.
+every gateway showed just the aliases and fields that it should. A cluster of mixed builds was not tried: nothing is left out before version 7. `testing/reproducers/overload/deleted_mappings_travel_again.py` holds.

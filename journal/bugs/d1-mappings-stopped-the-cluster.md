@@ -1,9 +1,9 @@
 # D1: Wide mappings stopped the cluster for good
 
 **How it showed.** One bulk of 2 MB gave 256 indexes 998 long field names each, and no node served again, even after a restart
-(`testing/reproducers/wide_mappings_stop_the_cluster_for_good.py`). With fewer, a bulk of 100 deletes had each node log 200 MB
-(`testing/reproducers/tiny_bulk_copies_every_mapping.py`). Twenty indexes with synonyms took nodes past their memory
-(`testing/reproducers/large_mappings_overrun_the_nodes.py`).
+(`testing/reproducers/bad-input/wide_mappings_stop_the_cluster_for_good.py`). With fewer, a bulk of 100 deletes had each node log 200 MB
+(`testing/reproducers/bad-input/tiny_bulk_copies_every_mapping.py`). Twenty indexes with synonyms took nodes past their memory
+(`testing/reproducers/overload/large_mappings_overrun_the_nodes.py`).
 
 **The cause.** Indexes were counted and not weighed. A gateway that waited for a large catalog asked every member for another copy each 200 ms,
 and kept a copy for each of the last five seconds' changes. An epoch carries the mappings that it writes to, and nothing charged for that.

@@ -1,7 +1,7 @@
 # D10: searches that were slow to compile took every thread
 
 **How it showed.** Ninety searches of 96 KB at each of two gateways of 1G stopped all writes until their timeout
-(`testing/reproducers/small_slow_searches_take_every_thread.py`).
+(`testing/reproducers/overload/small_slow_searches_take_every_thread.py`).
 
 **The cause.** Long work leaves its worker, which needs another thread to go on. Only requests with large accounts took turns at that, so small ones
 could take the whole pool. Then nothing replaced the workers, and nothing synced the logs, whose jobs were in the same pool.

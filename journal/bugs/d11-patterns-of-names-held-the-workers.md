@@ -1,7 +1,7 @@
 # D11: Patterns of names held the workers
 
 **How it showed.** With 9,000 long aliases, sixteen reads with a timeout of 1 s stopped all writes for 10 s or more, if their URL listed a thousand patterns:
-`testing/reproducers/patterns_of_names_hold_the_workers.py`. Any endpoint that takes indexes would do, and so would `_alias` and `_cat/aliases`. A plain `_cat/aliases` from 200 clients held a write for 5.6 s.
+`testing/reproducers/bad-input/patterns_of_names_hold_the_workers.py`. Any endpoint that takes indexes would do, and so would `_alias` and `_cat/aliases`. A plain `_cat/aliases` from 200 clients held a write for 5.6 s.
 
 **The cause.** D5's, at the gateway. Each pattern was tried on every name, on a worker, with no look at the deadline. The listings also went through all aliases for each index.
 

@@ -1,7 +1,7 @@
 # D11: Small reads of many indexes held the workers
 
 **How it showed.** With 500 indexes, some hundreds of `_validate/query`, `GET /_mapping` or waiting health checks stopped all writes for 20 s:
-`testing/reproducers/reads_of_many_indexes_hold_the_workers.py`.
+`testing/reproducers/overload/reads_of_many_indexes_hold_the_workers.py`.
 
 **The cause.** Work left the workers by the size of its request, and these are tiny. Their work is in proportion to the catalog. Each health check also gathered the
 status of every shard for itself, twenty times a second.
@@ -15,7 +15,7 @@ the deadline between indexes. A gateway gathers one status at a time, and all wh
 
 ## Attacked
 
-Hundreds of clients repeated each listing: `testing/reproducers/listings_hold_workers_and_memory.py`. `/metrics`, `_field_caps`, `_cat/aliases` and `_mapping` did no harm.
+Hundreds of clients repeated each listing: `testing/reproducers/overload/listings_hold_workers_and_memory.py`. `/metrics`, `_field_caps`, `_cat/aliases` and `_mapping` did no harm.
 
 - `GET /_index_template` held writes for 7 s. It now takes a turn, and holds none.
 - `_cat/indices` took a node of 1G to 1.1 GB. It is now charged 16 KB for each index, so it can get a 429, or a 400 that names `--memory`.

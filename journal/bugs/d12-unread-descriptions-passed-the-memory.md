@@ -1,7 +1,7 @@
 # D12: Answers that nobody read were on no account
 
 **How it showed.** A read key asked for the status of 500 indexes, 10 MB, and did not read it. Twenty such shut out another key's bulks, and a hundred passed `--memory`:
-`testing/reproducers/unread_status_answers_pass_memory.py`.
+`testing/reproducers/overload/unread_status_answers_pass_memory.py`.
 
 **The cause.** The status, and descriptions of mappings, settings and aliases, were built without asking the account. A finished answer can only be overdrawn for.
 

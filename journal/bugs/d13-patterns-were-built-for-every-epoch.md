@@ -1,7 +1,7 @@
 # D13: Patterns were built anew for every epoch
 
 **How it showed.** With 960 different patterns in sixty indexes, a bulk of sixty one-letter documents held all writes up for many seconds, each time
-(`testing/reproducers/tiny_bulk_rebuilds_every_pattern.py`).
+(`testing/reproducers/bad-input/tiny_bulk_rebuilds_every_pattern.py`).
 
 **The cause.** A process kept 128 automata, forgot them all when it needed one more, and built them without a meter. `_analyze` could push them out too, with patterns of its own.
 

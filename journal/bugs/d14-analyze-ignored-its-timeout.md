@@ -1,6 +1,6 @@
 # D14: An `_analyze` with a pattern ignored its timeout
 
-**How it showed.** A request of 19 KB computed for over a minute: `testing/reproducers/analyze_pattern_ignores_timeout.py`.
+**How it showed.** A request of 19 KB computed for over a minute: `testing/reproducers/bad-input/analyze_pattern_ignores_timeout.py`.
 
 **The cause.** To ignore case, the parser of regular expressions visits every character of every class, and cannot be interrupted. Nothing bounded that for analyzers.
 

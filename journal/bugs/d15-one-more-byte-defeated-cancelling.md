@@ -1,7 +1,7 @@
 # D15: One byte after a request kept it from being cancelled
 
 **How it showed.** Searches went on for up to an hour after their clients had left, if a line break or another request had followed them:
-`testing/reproducers/one_more_byte_defeats_cancelling.py`.
+`testing/reproducers/bad-input/one_more_byte_defeats_cancelling.py`.
 
 **The cause.** hyper looks for the end of a connection only while its buffer is empty.
 

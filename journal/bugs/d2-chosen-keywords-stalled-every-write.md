@@ -1,7 +1,7 @@
 # D2: Chosen keywords stalled every write
 
 **How it showed.** One document with 150,000 keywords whose hashes begin alike stopped all writes for a minute or more
-(`testing/reproducers/chosen_keywords_stall_every_write.py`).
+(`testing/reproducers/bad-input/chosen_keywords_stall_every_write.py`).
 
 **The cause.** The store's `Interner` and a segment's dictionary both probe linearly, by a hash that anyone can compute. So n chosen terms took n²/2 probes,
 in applying the epoch and again at each flush and merge.

@@ -1,7 +1,7 @@
 # D3: A `dis_max` inside `nested` doubled its work at each level
 
 **How it showed.** A search of 25 KB held a worker for many minutes, whatever its timeout, and a few stopped all writes:
-`testing/reproducers/nested_dis_max_hangs_nodes.py`.
+`testing/reproducers/bad-input/nested_dis_max_hangs_nodes.py`.
 
 **The cause.** The bound of a nested query's score walked the options of a `dis_max` twice, for their maximum and for their sum. So 28 levels visited each clause 2^28 times.
 

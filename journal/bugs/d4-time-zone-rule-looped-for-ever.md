@@ -1,6 +1,6 @@
 # D4: A `time_zone` that was a POSIX rule looped for ever
 
-**How it showed.** A `date_histogram` of 170 bytes never ended, and a hundred ended a gateway's reads: `testing/reproducers/time_zone_rule_loops_for_ever.py`.
+**How it showed.** A `date_histogram` of 170 bytes never ended, and a hundred ended a gateway's reads: `testing/reproducers/bad-input/time_zone_rule_loops_for_ever.py`.
 
 **The cause.** The parser of zones also took POSIX rules, which no document offered. With a change at the turn of the year, the search for the start of an
 interval met the same change again and again.

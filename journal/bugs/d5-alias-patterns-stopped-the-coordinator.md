@@ -1,6 +1,6 @@
 # D5: Patterns in `_aliases` stopped the coordinator
 
-**How it showed.** One request with 1,000 removals, each with 240 stars, stopped all reads and writes for 40 s (`testing/reproducers/alias_patterns_stop_the_coordinator.py`).
+**How it showed.** One request with 1,000 removals, each with 240 stars, stopped all reads and writes for 40 s (`testing/reproducers/bad-input/alias_patterns_stop_the_coordinator.py`).
 
 **The cause.** Each pattern was tried on all 10,000 aliases while the epoch was being sealed, and nothing bounded that product. Finding a link's index among those that a pattern names was a scan too.
 

@@ -1,7 +1,7 @@
 # D6: Gzip of empty blocks froze nodes
 
 **How it showed.** A body that inflated to nothing took seconds for each megabyte, past any timeout, and a few dozen stopped other clients' writes:
-`testing/reproducers/gzip_of_empty_blocks_freezes_nodes.py`.
+`testing/reproducers/bad-input/gzip_of_empty_blocks_freezes_nodes.py`.
 
 **The cause.** The whole body went to one call of the decoder, which returned only once it had output. That call saw no deadline, outlived its client, and took a
 thread of the pool that syncs the logs without being one of the 16 large requests that may.

@@ -1,7 +1,7 @@
 # D7: A web page could take all points in time
 
 **How it showed.** A page that sent a visitor's browser to `/_search?scroll=24h` 300 times left no point in time for anybody, for a day:
-`testing/reproducers/web_page_takes_all_points_in_time.py`.
+`testing/reproducers/bad-input/web_page_takes_all_points_in_time.py`.
 
 **The cause.** Another site could link to any path, since a `GET` had no effect when that was allowed. Scrolls came later.
 

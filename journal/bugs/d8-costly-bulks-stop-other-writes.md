@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Sixteen bulks of 1.5 MB gave most of a bystander's writes a 504: `testing/reproducers/costly_bulks_stop_other_writes.py`. The check of promises saw it as
+Sixteen bulks of 1.5 MB gave most of a bystander's writes a 504: `testing/reproducers/overload/costly_bulks_stop_other_writes.py`. The check of promises saw it as
 `available` under `costly-bulks`.
 
 ## The cause

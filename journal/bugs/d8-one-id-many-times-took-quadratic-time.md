@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`testing/reproducers/costly_bulks_stop_other_writes.py` failed in one of two runs on a release build. Even its control, whose bulks are 60,000 deletes of one id, kept a bystander's write waiting for 3 s.
+`testing/reproducers/overload/costly_bulks_stop_other_writes.py` failed in one of two runs on a release build. Even its control, whose bulks are 60,000 deletes of one id, kept a bystander's write waiting for 3 s.
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Patches of 25 bytes shut a partition to everybody for 4 s at a time: `testing/reproducers/tiny_patches_stop_other_writes.py`.
+Patches of 25 bytes shut a partition to everybody for 4 s at a time: `testing/reproducers/overload/tiny_patches_stop_other_writes.py`.
 
 ## The cause
 

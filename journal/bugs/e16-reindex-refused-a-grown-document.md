@@ -21,7 +21,7 @@ through an alias, and into an index that a template made. Each copy had every do
 
 This [has since been fixed](a8-a-restore-into-many-groups-passed-memory.md). What follows is from before that.
 
-`testing/reproducers/restore_passes_memory.py`. Every group that has one of a document's terms gets all of its covered values, in one epoch. For the costliest document that one group
+`testing/reproducers/backups/restore_passes_memory.py`. Every group that has one of a document's terms gets all of its covered values, in one epoch. For the costliest document that one group
 takes, restored into 32 on three nodes, that is more than a small node may hold. No fix was tried. Refusing it would lose a document of a backup, and a smaller batch does not help, since it goes alone.
 Pacing does not help either. Going by the layouts, that document's row takes about 32 MB in each group's memtable, for six seconds, as much again while the partition writes it, and 7 MB in each feed.
 So with 32 groups on a node, the memtables alone, or the writers alone, are over the budget. The cure to try is one copy of a row's values for all the groups of a node, in writers, feeds and memtables at once. Until then, restore into fewer groups or larger nodes.

@@ -21,7 +21,7 @@ Even at 768M that is more than the ordinary limits allow, so only a backup of ve
 
 ## What version 6 could hold
 
-**How it showed.** A backup with 52 MB of mappings was refused by nodes of 768M (`testing/reproducers/heavy_backup_needs_larger_nodes.py`).
+**How it showed.** A backup with 52 MB of mappings was refused by nodes of 768M (`testing/reproducers/backups/heavy_backup_needs_larger_nodes.py`).
 
 **The cause.** Nodes kept needless copies of the catalog. And the limit went by weight, though a field with a long name takes much less memory for its weight than one with a short name.
 

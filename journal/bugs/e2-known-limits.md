@@ -20,6 +20,6 @@ Each entry of ["Known limits"](../../docs/guarantees.md#known-limits) was held a
 | Two replicas differ while the third is down | 65 | No promise is broken | [E2](e2-limits-of-damage-and-disks.md) |
 | All three replicas are damaged | 130 | Beyond the assumptions | [E2](e2-limits-of-damage-and-disks.md) |
 | One run paused writes for 748 ms | 68 | Not reproduced | Zone a was cut off, and a node of zone c heard no majority, on a network whose links were later seen to go silent. That is two zones, but it is not proven. [No such row has failed so since](../../results/separate-machines.md). |
-| What is only simulated, or left out of the models | 8, 19, 123 | Gaps in the tests, and no behaviour | Deleted documents' versions now have `a_deleted_documents_version_lasts_ten_minutes_through_lost_disks_and_a_power_cut`, which passed at once. Raft has `random_faults_lose_nothing_and_reorder_nothing`, and two processes under one name `testing/reproducers/removed_node_ousts_its_successor.py`. |
+| What is only simulated, or left out of the models | 8, 19, 123 | Gaps in the tests, and no behaviour | Deleted documents' versions now have `a_deleted_documents_version_lasts_ten_minutes_through_lost_disks_and_a_power_cut`, which passed at once. Raft has `random_faults_lose_nothing_and_reorder_nothing`, and two processes under one name `testing/reproducers/consensus/removed_node_ousts_its_successor.py`. |
 
 Only the tests of C3 and of deleted versions were written for this table. The rest is from the files that it names, and from reading.

@@ -2,7 +2,7 @@
 
 **How it showed.** It was left over from [A7](a7-a-retry-that-was-held-up-was-applied-again.md), and attacking that found more.
 
-1. On three processes, retries were sent after 9 min 50 s to a gateway that was frozen for 75 s. A write, a deletion of an index and a `_delete_by_query` were all applied again: `testing/reproducers/retry_lies_in_a_socket.py`.
+1. On three processes, retries were sent after 9 min 50 s to a gateway that was frozen for 75 s. A write, a deletion of an index and a `_delete_by_query` were all applied again: `testing/reproducers/writes/retry_lies_in_a_socket.py`.
 2. In the simulation, a write's retry that was held up made its deleted index again.
 3. A request by a query could repeat a batch, since its bookmark and the keys of its batches each expired by themselves. And a batch did not renew the bookmark, so a copy could begin anew within ten minutes of it.
 4. A receipt can be minutes younger than its key, if the first copy was turned away. A slow retry was then told that the key was unknown, and so had leave to outwait the receipt.

@@ -1,6 +1,6 @@
 # E23: Changes of a mapping's rules kept a large bulk out
 
-**How it showed.** While a client replaced an index's dynamic templates many times a second, another's large bulk timed out: `testing/reproducers/changing_rules_starve_a_bulk.py`.
+**How it showed.** While a client replaced an index's dynamic templates many times a second, another's large bulk timed out: `testing/reproducers/overload/changing_rules_starve_a_bulk.py`.
 
 **The cause.** Such a change turns away the batches that were aimed before it, [as it must](b5-write-beside-a-change-of-rules.md), and the new fields that were discovered before it. A large bulk takes longer to be read and
 staged again than the rules lasted.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-`testing/reproducers/writers_of_one_document_are_refused.py` has 48 clients patch one document of 60 KB. de33e19 refused none of them. With [the fix of D9](d9-tiny-patches-stop-other-writes.md),
+`testing/reproducers/writes/writers_of_one_document_are_refused.py` has 48 clients patch one document of 60 KB. de33e19 refused none of them. With [the fix of D9](d9-tiny-patches-stop-other-writes.md),
 1,148 of 1,403 patches got a 429 at `--memory 1G`. At 8G it was 740 of 4,457, though none took over 0.3 s.
 
 ## The cause

@@ -13,7 +13,7 @@ And a row whose only filled cell was `update.version` stopped the import, as an 
 
 ## Attacked
 
-A tester of the fix found three ways past it, with `testing/reproducers/csv_still_cuts_fractions.py`: a space before the number, the column of `--id-field`, and one that looked like text until a dynamic template made it a `long`.
+A tester of the fix found three ways past it, with `testing/reproducers/import/csv_still_cuts_fractions.py`: a space before the number, the column of `--id-field`, and one that looked like text until a dynamic template made it a `long`.
 Each was sent as a string, which the cluster reads as a number all the same.
 
 Now a cell is trimmed, and any column can be known for a `long`. Where the index has dynamic templates, an unmapped column of strings is mapped by its first cell when its first fraction comes, which costs one more change and lookup.

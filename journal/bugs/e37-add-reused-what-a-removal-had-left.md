@@ -17,4 +17,4 @@ The same tester noted that `cluster restart` does not look at the other zones ag
 The manual has nodes restarted one at a time, and only the commands of one machine share a lock. A second look keeps a disk from being emptied. Here nothing is deleted, and the best that a command
 can do on seeing another node down is what it does anyway: start its own at once.
 
-`testing/reproducers/restarts_on_several_machines.py` restarts all three zones at once, ten times, under writes. None of 1,627 acknowledged writes was lost, and the longest time without one was a second.
+`testing/reproducers/operations/restarts_on_several_machines.py` restarts all three zones at once, ten times, under writes. None of 1,627 acknowledged writes was lost, and the longest time without one was a second.

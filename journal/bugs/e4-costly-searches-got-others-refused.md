@@ -1,6 +1,6 @@
 # E4: Costly searches got other clients' cheap ones refused
 
-**How it showed.** While 120 clients flooded the groups, half to two thirds of a bystander's searches got a 429 (`testing/reproducers/costly_searches_get_others_refused.py`).
+**How it showed.** While 120 clients flooded the groups, half to two thirds of a bystander's searches got a 429 (`testing/reproducers/overload/costly_searches_get_others_refused.py`).
 It came with [the cure for bursts of steps](e4-bursts-of-steps-held-the-workers.md), since which the scheduler sees their line.
 
 **The cause.** A replica refused whichever step came while its line was too long, and a step did not say whose it was. Nor did the gateway's note of a refusal, by which it refuses others for 5 ms without asking.
@@ -26,7 +26,7 @@ Light clients now have a line of their own, ahead of light shapes, and after thr
 `steps_that_are_spared_leave_turns_to_the_others` each failed without its part. The story above failed when steps had no origin.
 
 Such a flood is still taken on by the groups, and times out where a plain one is refused. Searches that share its gateway and its key wait with it, 1.5 s at the median, and a few got a 429.
-`testing/reproducers/new_shapes_hold_up_cheap_searches.py` showed that, until [the last change below](#cheap-shapes).
+`testing/reproducers/overload/new_shapes_hold_up_cheap_searches.py` showed that, until [the last change below](#cheap-shapes).
 In five runs of a debug build on four cores, they took 0.7 to 2.1 s at the median, and in one run four were refused.
 
 **A line for shapes that have proved cheap was tried, and not kept.** It spared a shape whose passes took under a third of the mean one, ahead of light shapes. Each of two forms had three runs of a debug build.

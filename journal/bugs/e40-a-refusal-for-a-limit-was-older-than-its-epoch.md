@@ -16,7 +16,7 @@ Nor is a document judged again that would just fit because a string of its own h
 
 ## Attacked
 
-At first any new field turned the batch away. A tester of the fix found that one such document then starved its bulk while others added fields, with `testing/reproducers/too_many_fields_starve_a_bulk.py`.
+At first any new field turned the batch away. A tester of the fix found that one such document then starved its bulk while others added fields, with `testing/reproducers/overload/too_many_fields_starve_a_bulk.py`.
 `a_document_over_a_limit_is_refused_though_its_mapping_keeps_growing` failed until only the changes above counted. The script holds.
 A second tester found that flat objects had been left out of those (`limit_refusal_outlives_a_flat_object.py`). The first test now has them too, and failed until they counted.
 

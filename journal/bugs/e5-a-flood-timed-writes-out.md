@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With 200 writers of 60 to 600 KB and `--memory 768M`, 427 writes got a 503 or 504 after their whole timeout: `testing/reproducers/overload_times_writes_out.py`.
+With 200 writers of 60 to 600 KB and `--memory 768M`, 427 writes got a 503 or 504 after their whole timeout: `testing/reproducers/overload/overload_times_writes_out.py`.
 
 ## The cause
 

@@ -12,7 +12,7 @@
 | Its `--self-test` | It had no spoiling for 43 of the checks | It has one for each, and fails if a check has none. |
 
 **What that found.** The witness now fails with `--overload`: 659 writes were let in, and got a 503 or 504 at their timeout where a 429 was due. No fault is needed, as
-`testing/reproducers/overload_times_writes_out.py` shows. A gateway admits writes by their number, partitions stage them only at the rate that `--memory` allows, and the gateway takes
+`testing/reproducers/overload/overload_times_writes_out.py` shows. A gateway admits writes by their number, partitions stage them only at the rate that `--memory` allows, and the gateway takes
 their refusals for silence. That [has been fixed](e5-a-flood-timed-writes-out.md).
 
 **The tests.** `overload_excuses_no_other_failure_than_a_429`; `however_many_steps_are_just_short_of_costly_an_epoch_waits_for_few_of_them`, which fails with twice the slots;

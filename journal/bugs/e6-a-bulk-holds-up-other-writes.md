@@ -5,7 +5,7 @@
 ## How it showed
 
 - With seed 4152 of the check of promises, three small writes failed at a gateway that was staging a bulk of 10 MB over slow links.
-- A bulk of tens of megabytes stalls all writes while it is applied: `testing/reproducers/huge_bulk_holds_up_other_writes.py`, which is expected to fail. With three nodes on four cores of a very busy machine,
+- A bulk of tens of megabytes stalls all writes while it is applied: `testing/reproducers/overload/huge_bulk_holds_up_other_writes.py`, which is expected to fail. With three nodes on four cores of a very busy machine,
   one of 39 MB in 700,000 documents kept a write waiting for 5.7 s.
 
 ## The cause

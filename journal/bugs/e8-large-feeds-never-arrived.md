@@ -1,7 +1,7 @@
 # E8: feeds that were large never arrived, and stopped all writes
 
 **How it showed.** With 32 groups to a partition, one bulk of 99 MB made 1.17 GB of feeds for a relay. The reply could not be sent, and no write was acknowledged again
-(`testing/reproducers/feed_over_a_gibibyte.py`). Far smaller feeds did the same on a slow link, in the simulation.
+(`testing/reproducers/overload/feed_over_a_gibibyte.py`). Far smaller feeds did the same on a slow link, in the simulation.
 
 **The cause.** There were two limits that refused what an epoch's budget had allowed.
 

@@ -1,6 +1,6 @@
 # T: A client that sniffs kept only one gateway
 
-**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/sniffing_client_forgets_the_other_gateways.py`. A client that was given three gateways kept the one that answered.
+**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/clients/sniffing_client_forgets_the_other_gateways.py`. A client that was given three gateways kept the one that answered.
 When that died, all of its requests failed.
 
 **The cause.** `_nodes` gave an `http` address only for the gateway that answered, and clients take its answer for the whole cluster.

@@ -1,6 +1,6 @@
 # T: A copy of a filtered alias took the whole index
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/copy_ignores_the_filter_of_an_alias.py`. `import --from URL/ALIAS --documents-only` copied other tenants' documents too, and exited with 0.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/copy_ignores_the_filter_of_an_alias.py`. `import --from URL/ALIAS --documents-only` copied other tenants' documents too, and exited with 0.
 
 **The cause.** The command looked up the index behind the name, and scrolled through that.
 

@@ -1,6 +1,6 @@
 # T: A copy from OpenSearch lost the fields that were left out of `_source`
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/copy_loses_fields_excluded_from_source.py` and with OpenSearch 3.9. An index had `"_source": {"excludes": ["description"]}`.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/copy_loses_fields_excluded_from_source.py` and with OpenSearch 3.9. An index had `"_source": {"excludes": ["description"]}`.
 Its copy had that field in its mapping and in no document. The command exited with 0, and with `--documents-only` said nothing.
 
 **The cause.** It took `_source` for one more option that Epochal lacks, and refused only a document that had no source at all.

@@ -1,6 +1,6 @@
 # T: A copy from OpenSearch left out the writes since its last refresh
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/copy_misses_unrefreshed_writes.py` and with OpenSearch 3.9. `import --from` exited with 0, and lacked writes and deletes that had been
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/copy_misses_unrefreshed_writes.py` and with OpenSearch 3.9. `import --from` exited with 0, and lacked writes and deletes that had been
 acknowledged before it began. A replay from a position that was noted before the copy, as the guide has it, lost them for good.
 
 **The cause.** A scroll sees only what has been refreshed.

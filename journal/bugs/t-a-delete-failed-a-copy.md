@@ -1,6 +1,6 @@
 # T: A client's delete failed a copy
 
-**How it showed.** Found by a tester of [an earlier fix](t-a-write-during-a-copy-was-never-found.md), with `testing/reproducers/delete_during_a_copy_fails_it.py`. A client deleted a document that had arrived.
+**How it showed.** Found by a tester of [an earlier fix](t-a-write-during-a-copy-was-never-found.md), with `testing/reproducers/reindex/delete_during_a_copy_fails_it.py`. A client deleted a document that had arrived.
 The copy or the restore then said that its index lacked documents, exited with 1, and gave it no aliases.
 
 **The cause.** Both ended by counting the index. That was to catch two documents of the source that had become one, or an index that had been replaced.

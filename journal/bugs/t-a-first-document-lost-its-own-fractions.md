@@ -1,7 +1,7 @@
 # T: A first document lost its own fractions
 
 **How it showed.** Found by a tester of the clients. `{"variants": [{"price": 10}, {"price": 9.99}]}` got a 201 and mapped a `long`, so its 9.99 and every later price were searched and summed as whole numbers
-(`testing/reproducers/mixed_array_is_cut_to_longs.py`). OpenSearch refuses that document, and maps nothing.
+(`testing/reproducers/mappings/mixed_array_is_cut_to_longs.py`). OpenSearch refuses that document, and maps nothing.
 
 **The cause.** A field's first value chose its type, and the others were coerced to it.
 

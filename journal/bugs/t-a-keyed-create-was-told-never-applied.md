@@ -1,6 +1,6 @@
 # T: The retry of a request that had made its index got a 400
 
-**How it showed.** Found by the check of promises, with `testing/reproducers/keyed_create_is_told_never_applied.py`. If a template that clashed with its mapping was put between a keyed `PUT /index` and its retry,
+**How it showed.** Found by the check of promises, with `testing/reproducers/writes/keyed_create_is_told_never_applied.py`. If a template that clashed with its mapping was put between a keyed `PUT /index` and its retry,
 the retry got a 400. And the copy of a request that had got that 400 made the index once the template was gone.
 
 **The cause.** The failure to merge the template was returned at once. Only later failures went to the coordinator, which keeps the outcome of a key.

@@ -1,6 +1,6 @@
 # T: An order that was held up removed a new node of the same name
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/late_order_removes_a_new_node.py`. `nodes remove b2` gave up on a paused gateway, and the next one took the order.
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/operations/late_order_removes_a_new_node.py`. `nodes remove b2` gave up on a paused gateway, and the next one took the order.
 When the first woke, it carried out its copy, on the new b2 that had been added since. An old `nodes set` could come back in the same way, and so could a `finish-upgrade` that had been refused.
 
 **The cause.** A gateway sent an order once before it looked at the deadline. And unlike a proposal, an order had nothing by which the coordinator could tell that it was late,
@@ -17,7 +17,7 @@ Every order and every registration makes a later one. A gateway that is told so 
 
 Orders in the sockets of paused gateways had no effect, and 300 orders from 30 clients at once were all taken.
 
-A tester of the fix found that an order which was held up *before* it reached its gateway was still carried out late, with `testing/reproducers/order_held_on_its_way_is_carried_out.py`. The gateway named the roster
+A tester of the fix found that an order which was held up *before* it reached its gateway was still carried out late, with `testing/reproducers/operations/order_held_on_its_way_is_carried_out.py`. The gateway named the roster
 that it knew when the order arrived. Now the command reads a status first, and names that roster by `if_roster_version`. A later roster gives a 409, and a command that is still waiting then gives its order again.
 
 `an_order_that_is_held_up_before_its_gateway_undoes_no_later_one` failed without this, at versions 6 and 7, and the script holds. Each order costs one more status. A gateway of `de33e19` tells no roster, and is given

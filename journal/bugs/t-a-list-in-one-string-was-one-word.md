@@ -1,6 +1,6 @@
 # T: An analyzer's list in one string was one word
 
-**How it showed.** Found by a tester of clients and connectors, with `testing/reproducers/list_in_one_string_is_one_word.py`. `"stopwords": "the,and"` stopped neither word, in silence. OpenSearch stops both.
+**How it showed.** Found by a tester of clients and connectors, with `testing/reproducers/search/list_in_one_string_is_one_word.py`. `"stopwords": "the,and"` stopped neither word, in silence. OpenSearch stops both.
 
 **The cause.** A string where a list is wanted was taken for one item. OpenSearch cuts it at its commas.
 

@@ -1,6 +1,6 @@
 # T: A missing alias was said to exist beside one that did
 
-**How it showed.** Found by a tester of the clients. `HEAD /_alias/present,missing` and its `GET` gave a 200, where OpenSearch gives a 404 (`testing/reproducers/missing_alias_is_said_to_exist.py`).
+**How it showed.** Found by a tester of the clients. `HEAD /_alias/present,missing` and its `GET` gave a 200, where OpenSearch gives a 404 (`testing/reproducers/mappings/missing_alias_is_said_to_exist.py`).
 
 **The cause.** Only a listing that was wholly empty was a 404.
 

@@ -1,6 +1,6 @@
 # T: A patch during a restore missed a field that was mapped later
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/patch_during_a_restore_misses_a_later_field.py`. Old documents held a `colour`, which was mapped after them. One that a client patched during the restore
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/backups/patch_during_a_restore_misses_a_later_field.py`. Old documents held a `colour`, which was mapped after them. One that a client patched during the restore
 got a 200, and was never found by its colour. Nor was a client's `null` found by the `null_value` of such a field.
 
 **The cause.** Under its earlier mappings, an index that had only gained fields [took clients' documents](t-a-write-during-a-copy-was-never-found.md#attacked) whose keys it knew. A gateway looked at the patch, not at the merged document, and let any `null` pass.
@@ -23,7 +23,7 @@ From cluster version 7, [an epoch's head](t-a-long-copy-undid-deletes.md) says w
 
 ## Attacked
 
-A tester of the first fix found that a patch passed if an earlier item of its bulk had named its document and failed, with `testing/reproducers/patch_behind_a_conflict_misses_a_field.py`. The gateway left that case to the partition.
+A tester of the first fix found that a patch passed if an earlier item of its bulk had named its document and failed, with `testing/reproducers/mappings/patch_behind_a_conflict_misses_a_field.py`. The gateway left that case to the partition.
 From version 7 the partition now refuses it. At version 6 the gateway does, even where the earlier item would have replaced the document.
 `no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict` failed without this, and the script holds.
 

@@ -1,7 +1,7 @@
 # T: A point in time expired while it was searched
 
 **How it showed.** Found by a tester of the core. A search that ran for longer than its `keep_alive` got a 404 well inside its timeout, and the point in time was gone, though its client had never paused:
-`testing/reproducers/pit_expires_while_it_is_searched.py`.
+`testing/reproducers/paging/pit_expires_while_it_is_searched.py`.
 
 **The cause.** A read renewed its pin once, as it began. So even one that succeeded left its client less than the keep-alive.
 

@@ -1,6 +1,6 @@
 # T: A range of a `scaled_float` did not round its bounds
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/range_of_a_scaled_float_is_not_rounded.py`, against OpenSearch 3.9 with its module `mapper-extras`.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/search/range_of_a_scaled_float_is_not_rounded.py`, against OpenSearch 3.9 with its module `mapper-extras`.
 With a factor of 10, a rating of 4.26 was missed by `"lte": 4.26` and found by `"gt": 4.26`. OpenSearch does the opposite.
 
 **The cause.** A `term` was rounded as the values are, but a bound was compared as it was given. The peer lacks this type, so nothing had compared the two.

@@ -1,6 +1,6 @@
 # T: A refusal outlived a raised limit
 
-**How it showed.** Found by a tester of clients, who attacked [an earlier fix](t-a-refusal-was-older-than-its-epoch.md), with `testing/reproducers/lasting_refusal_outlives_a_raised_limit.py`.
+**How it showed.** Found by a tester of clients, who attacked [an earlier fix](t-a-refusal-was-older-than-its-epoch.md), with `testing/reproducers/mappings/lasting_refusal_outlives_a_raised_limit.py`.
 A document with a new field was refused for too many nested objects, at a later `_epoch` than one in which a raised limit had let the same objects in.
 
 **The cause.** A gateway asks no check of a refusal that no new field can mend. This one is mended by a setting.

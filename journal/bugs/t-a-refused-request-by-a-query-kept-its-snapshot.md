@@ -1,7 +1,7 @@
 # T: A refused request by a query kept its snapshot for its retry
 
 **How it showed.** Found by a tester of the promises. A `_reindex` or `_delete_by_query` with an `Idempotency-Key` got a 503, which says that it was not applied. Its retry got a 200, but missed the writes that had been
-acknowledged in between: `testing/reproducers/refused_by_query_keeps_its_snapshot.py`.
+acknowledged in between: `testing/reproducers/by-query/refused_by_query_keeps_its_snapshot.py`.
 
 **The cause.** The bookmark with the pin is kept before the first batch. If that batch was refused, the bookmark stayed, and the retry went on from it.
 
@@ -18,6 +18,6 @@ And once a batch has been decided, even one that changed nothing, a failure is a
 Some 1,200 keyed requests by a query with short timeouts, a part of them with overlapping copies or beside paused and killed nodes, were each applied once, and all 447 that had first been refused saw what was written in between.
 
 A tester of this fix found another way. A first batch of one very costly document is tried twice. The first try was decided, so no copy could start over, and yet the second try's 429 went to the client.
-The gateway now tells the request that a try was decided, so it waits the 429 out, and gets a 504 if its time ends. The test is `testing/reproducers/second_try_keeps_the_snapshot.py`, which failed first.
+The gateway now tells the request that a try was decided, so it waits the 429 out, and gets a 504 if its time ends. The test is `testing/reproducers/by-query/second_try_keeps_the_snapshot.py`, which failed first.
 
 In a later attack: the change for second tries was read and its script run once more: a 504, and no 429.

@@ -1,7 +1,7 @@
 # T: A request by a query lost its own point in time
 
 **How it showed.** Found by a tester of the core. With no fault, a `_reindex` whose first page took over a minute to write ended with a 504, half done, and did so each time:
-`testing/reproducers/by_query_loses_its_own_pin.py`.
+`testing/reproducers/by-query/by_query_loses_its_own_pin.py`.
 
 **The cause.** Its pin lasts 60 s, and only the reading of a page renewed it. [Searches](t-a-point-in-time-expired-while-it-was-searched.md) had the same fault.
 

@@ -1,7 +1,7 @@
 # T: A restart forgot the nodes that were added beside it
 
 **How it showed.** Found by a tester of the operator's tools. `cluster add` ran during a `cluster restart`, and both exited with 0. The new nodes, with half of all replicas, were then missing from
-`cluster.json`. `cluster down` left them running, and after a reboot no command could start them (`testing/reproducers/restart_forgets_added_nodes.py`).
+`cluster.json`. `cluster down` left them running, and after a reboot no command could start them (`testing/reproducers/operations/restart_forgets_added_nodes.py`).
 
 **The cause.** Each command read the list of nodes once, before it had the lock, and wrote that list back whenever it started or stopped one. Only `add` and `remove` read it again.
 

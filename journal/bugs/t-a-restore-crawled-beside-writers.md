@@ -1,6 +1,6 @@
 # T: A restore all but stopped while clients rewrote its documents
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/restore_crawls_beside_writers.py`. 200,000 documents took 14 s to restore beside writes of other ids, and had not arrived after 133 s beside as many writes of their own.
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/backups/restore_crawls_beside_writers.py`. 200,000 documents took 14 s to restore beside writes of other ids, and had not arrived after 133 s beside as many writes of their own.
 
 **The cause.** A document of a backup that is refused gets a last try alone, in case it is too costly for a bulk, and those tries go one at a time. One whose id a client had written first got that try too, though it could only conflict again.
 

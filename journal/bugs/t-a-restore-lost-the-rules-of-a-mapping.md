@@ -1,6 +1,6 @@
 # T: A restore's request that was held up undid the rules of a mapping
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/restore_loses_the_rules.py`. A proxy held up one request of `restore`, and delivered it after its retry.
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/backups/restore_loses_the_rules.py`. A proxy held up one request of `restore`, and delivered it after its retry.
 The command succeeded, but left the index at `"dynamic": false` and without its dynamic templates. So the new fields of later documents were never found.
 
 **The cause.** A restore turns the rules for unknown fields off with one `PUT _mapping`, and puts them back with another. The first stayed valid for as long as [the index's own alias](e24-a-restore-acted-by-name.md),

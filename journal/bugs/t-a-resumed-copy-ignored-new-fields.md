@@ -1,6 +1,6 @@
 # T: An interrupted copy could be filled up, and then ignored new fields for good
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/resumed_copy_ignores_new_fields_for_good.py`. After Ctrl-C, `import --from` advised `--documents-only`. That exited with 0,
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/resumed_copy_ignores_new_fields_for_good.py`. After Ctrl-C, `import --from` advised `--documents-only`. That exited with 0,
 and left an index with `"dynamic": false`, in which no new field was ever found.
 
 **The cause.** Only the end of the first run puts [the index's rules](t-a-write-during-a-copy-was-never-found.md) back. The second did not look for the alias that marks it as unfinished, and a run that failed removed that alias.
@@ -15,7 +15,7 @@ after deleting the index. It failed without the fix. The script holds.
 
 ## Attacked
 
-A tester of the fix found that a backup made during a copy saved the suspended `"dynamic": false` as the index's own, with `testing/reproducers/backup_launders_an_unfinished_index.py`. Once restored, that index
+A tester of the fix found that a backup made during a copy saved the suspended `"dynamic": false` as the index's own, with `testing/reproducers/backups/backup_launders_an_unfinished_index.py`. Once restored, that index
 passed for finished and ignored new fields for good.
 
 `backup` and `salvage` now mark such an index as `unfinished` in the manifest. `backup` and `restore` name it, and the restored index keeps a `~~~` alias, so it is listed and refuses new fields as the original did.

@@ -1,7 +1,7 @@
 # T: A scroll of several indexes had short pages
 
 **How it showed.** Found by a tester of OpenSearch's clients. A scroll of an alias or a wildcard gave a short page at the end of each index. OpenSearch fills every page but the last, so a client that
-stops at the first short one got 25 of 60 documents, and no error: `testing/reproducers/scroll_of_several_has_short_pages.py`.
+stops at the first short one got 25 of 60 documents, and no error: `testing/reproducers/paging/scroll_of_several_has_short_pages.py`.
 
 **The cause.** A page ended with the first index that gave any hit.
 

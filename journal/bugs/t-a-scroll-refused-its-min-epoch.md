@@ -1,7 +1,7 @@
 # T: A scroll refused a `min_epoch` that had yet to come
 
 **How it showed.** Found by a tester of the promises. `_search?scroll=1m&min_epoch=N` got a 400 at once, about a point in time that the client had never named, where it should wait for N or get a 503:
-`testing/reproducers/scroll_refuses_min_epoch.py`. `de33e19` has it too.
+`testing/reproducers/paging/scroll_refuses_min_epoch.py`. `de33e19` has it too.
 
 **The cause.** The scroll pinned the newest epoch, and only then compared that with `min_epoch`.
 

@@ -1,7 +1,7 @@
 # T: A scroll's id outgrew the URL
 
 **How it showed.** Found by a tester of OpenSearch's clients. The JavaScript client puts a scroll's id in the path. With a search of over some 48 KB, such as 2,000 ids, the next page got a 414, and so did the clearing:
-`testing/reproducers/scroll_id_outgrows_the_url.py`.
+`testing/reproducers/paging/scroll_id_outgrows_the_url.py`.
 
 **The cause.** The id held the whole search. The server's URLs end at 64 KB, and a proxy's often at 8 KB.
 

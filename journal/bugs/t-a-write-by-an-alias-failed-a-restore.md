@@ -2,7 +2,7 @@
 
 Since cluster version 8, [a fill reserves the name](../operations/fills.md), which closes what is open below.
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/write_by_an_alias_fails_a_restore.py`. A client wrote by the alias `live` during a restore, and so made an index of that name.
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/backups/write_by_an_alias_fails_a_restore.py`. A client wrote by the alias `live` during a restore, and so made an index of that name.
 The restore failed at its very end, gave no index any alias, and told the operator to delete all and begin again. `import --from` did the same.
 
 **The cause.** Aliases come last, so that nobody searches part of an index by them. Until then their names are free, and a write by a free name makes an index. All aliases are added in one request, which fails as a whole.

@@ -1,6 +1,6 @@
 # T: A write during a copy or a restore was never found by its new fields
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/write_during_a_copy_is_never_found.py` and with OpenSearch 3.9. A document with a new field got a 201 while `import --from` ran.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/write_during_a_copy_is_never_found.py` and with OpenSearch 3.9. A document with a new field got a 201 while `import --from` ran.
 The index was dynamic before and after, but no search of that field found it. `restore` did the same. The tester also saw a client's `"dynamic": "strict"` undone at the end, and a restore call itself unfinished because a client had added a document.
 
 **The cause.** Both commands fill their index under `"dynamic": false`, since their documents may have fields that were ignored when they were written. That held for every writer.
@@ -22,7 +22,7 @@ A gateway of `de33e19` cannot be taught this. If a client deletes a document tha
 
 In 166 copies and restores with paused nodes, at cluster versions 6 and 7, every write of a new field was refused or found.
 
-A tester of the fix found that a document written during a restore was never found by a multi-field, with `testing/reproducers/write_during_a_restore_misses_a_multi_field.py`. The index goes through its earlier
+A tester of the fix found that a document written during a restore was never found by a multi-field, with `testing/reproducers/backups/write_during_a_restore_misses_a_multi_field.py`. The index goes through its earlier
 mappings, in which the field was known but lacked its multi-field, so nothing was refused.
 
 If any field of an earlier mapping differs from that in the last, the alias now says so, by the last character of its name. Until the index has its last mapping, gateways then refuse all documents but the restore's.

@@ -1,7 +1,7 @@
 # T: An upsert that was never stored chose a field's type
 
 **How it showed.** Found by a tester of the core. `doc: {discount: 0.75}, upsert: {discount: 0}` on a document that existed mapped a `long`, so the discount was searched as 0. With a word in `doc` and a number
-in `upsert`, a sound update got a 400 (`testing/reproducers/unused_upsert_chooses_the_type.py`).
+in `upsert`, a sound update got a 400 (`testing/reproducers/mappings/unused_upsert_chooses_the_type.py`).
 
 **The cause.** A gateway maps a write before its partition decides it, so it read both, and always the `upsert` first.
 

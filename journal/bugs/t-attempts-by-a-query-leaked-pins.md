@@ -1,7 +1,7 @@
 # T: Attempts at a request by a query leaked points in time
 
 **How it showed.** Found by a tester of the promises. A client retried its keyed requests by a query after each timeout, and 40 of them left over 200 points in time open for almost eleven minutes. At 300, nobody could open another:
-`testing/reproducers/keyed_by_query_leaks_points_in_time.py`.
+`testing/reproducers/paging/keyed_by_query_leaks_points_in_time.py`.
 
 **The cause.** With a key, a pin was opened for as long as the key lasts, and an attempt that failed closed none, since a retry might need it. Only the coordinator knows which bookmark stands, and it did not know their pins.
 Besides, a pin was closed with the time that the request had left, which after a timeout is none. And one whose opening had timed out was never closed.

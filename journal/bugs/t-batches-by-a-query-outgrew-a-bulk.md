@@ -1,7 +1,7 @@
 # T: The batches of a request by a query outgrew a bulk
 
 **How it showed.** Found by a tester of the core. With `--memory 16G`, a `_reindex` of 1,000 documents of 816 KB made two batches of 400 MB, and a bystander's writes timed out:
-`testing/reproducers/by_query_makes_huge_batches.py`. With about 48G and one partition, a batch could have passed the 3 GiB that a log's record may have.
+`testing/reproducers/overload/by_query_makes_huge_batches.py`. With about 48G and one partition, a batch could have passed the 3 GiB that a log's record may have.
 
 **The cause.** A batch was bounded only by `scroll_size` and by the request's account, which grows with the memory.
 

@@ -1,6 +1,6 @@
 # T: OpenSearch's clients sent a write again after a 504, and so stored it twice
 
-**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/clients_resend_writes.py`. Two of six nodes were paused for 7 s.
+**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/clients/clients_resend_writes.py`. Two of six nodes were paused for 7 s.
 `helpers.bulk` of opensearch-py reported 4,150 documents without ids as written, and the index had 4,200. OpenSearch, paused alike, had the right number.
 
 **The cause.** A write that is sealed and not yet visible at its `timeout` gets a 504. By default, the Python and JavaScript clients send any request again after that, without a key and without telling the application.

@@ -1,6 +1,6 @@
 # T: An import of CSV turned the keyword 7 into 7.0
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/csv_changes_values_of_keywords.py`. A column of shoe sizes was a keyword by an index template, by a dynamic template, or in the write index of an alias.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import/csv_changes_values_of_keywords.py`. A column of shoe sizes was a keyword by an index template, by a dynamic template, or in the write index of an alias.
 A search for size 7 then found nothing.
 
 **The cause.** The command knew only the `properties` of the last index by that name. It took any other column with a fraction for a `float` to be, and added `.0` to its whole numbers so that it would become one.

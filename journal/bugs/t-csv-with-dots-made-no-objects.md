@@ -1,6 +1,6 @@
 # T: A column of CSV with a dot made no object
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/csv_dots_make_no_objects.py`. The column `seller.name` became one key. After an update of the seller's name, the listing was
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import/csv_dots_make_no_objects.py`. The column `seller.name` became one key. After an update of the seller's name, the listing was
 found for both the old seller and the new. Columns inside a `geo_point` or a `nested` made every row a bad document.
 
 **The cause.** A row was written with the names as they were, so an update had no object to merge with.

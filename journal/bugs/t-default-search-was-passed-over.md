@@ -1,6 +1,6 @@
 # T: `default_search` was passed over
 
-**How it showed.** Found by a tester of clients and connectors, with `testing/reproducers/default_search_is_passed_over.py`. In a copy of an index with n-grams in `default` and plain words in `default_search`,
+**How it showed.** Found by a tester of clients and connectors, with `testing/reproducers/search/default_search_is_passed_over.py`. In a copy of an index with n-grams in `default` and plain words in `default_search`,
 `table` found "teak chairs", and `_delete_by_query` deleted it.
 
 **The cause.** A search took the field's `analyzer` before the index's `default_search`, where OpenSearch takes it after. And OpenSearch shows `"analyzer": "default"` on every text of such an index, so every text of a copy had one.

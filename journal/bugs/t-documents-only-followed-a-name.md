@@ -1,6 +1,6 @@
 # T: A copy of documents alone overwrote an index that took its name
 
-**How it showed.** Found by a tester of the review's causes, with `testing/reproducers/documents_only_follows_a_name.py`. While `import --from --documents-only` ran, its index's name was switched to another index.
+**How it showed.** Found by a tester of the review's causes, with `testing/reproducers/reindex/documents_only_follows_a_name.py`. While `import --from --documents-only` ran, its index's name was switched to another index.
 It replaced that one's documents, and exited with 0.
 
 **The cause.** It wrote by the name, and compared only epochs.

@@ -1,6 +1,6 @@
 # T: A copy of documents alone undid what clients wrote meanwhile
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/documents_only_undoes_newer_writes.py`. `import --from --documents-only` put an old document over a client's newer one, and brought
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/reindex/documents_only_undoes_newer_writes.py`. `import --from --documents-only` put an old document over a client's newer one, and brought
 a deleted one back. It gave them versions above the client's, so a replay could not mend them. It exited with 0.
 
 **The cause.** It is meant to replace what the index has, so it met a version conflict by sending the document again without its version. It could not tell what was there before from what had come since.
@@ -17,7 +17,7 @@ keeps its document out too if its version is higher, which is reported.
 
 No overwrite or effective update by a client was lost while nodes were killed or added, nor in a cluster with nodes of the last release. An update that had been a noop did not protect its document from the copy. That was [mended later](t-a-long-copy-undid-deletes.md).
 
-A tester of the fix found that a plain `DELETE` was still undone, with `testing/reproducers/copy_brings_back_a_plain_delete.py`. The copy looked at epochs only after a conflict, and its create passed any deletion
+A tester of the fix found that a plain `DELETE` was still undone, with `testing/reproducers/reindex/copy_brings_back_a_plain_delete.py`. The copy looked at epochs only after a conflict, and its create passed any deletion
 whose version was not higher. A full copy and a restore did the same where their version was higher.
 
 From cluster version 7, a create with an external version conflicts with any deletion that is remembered. Only these commands can send one. The document is reported as left out, and the command fails.

@@ -1,6 +1,6 @@
 # T: Four corners of `exists`, `copy_to`, `must_exist` and CSV
 
-**How they showed.** Testers of the core, of clients and of the fixes saw them in passing. `testing/reproducers/four_corners_are_wrong.py` showed all four, and OpenSearch 3.9 was asked for the first three.
+**How they showed.** Testers of the core, of clients and of the fixes saw them in passing. `testing/reproducers/search/four_corners_are_wrong.py` showed all four, and OpenSearch 3.9 was asked for the first three.
 
 | What happened | The cause | The fix | The test |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # T: A text that was cut inside an emoji got a 400
 
 **How it showed.** Found by a tester of the clients. JavaScript's `slice` can cut a character in two, which gives `"nice \ud83d"`. OpenSearch takes that, and we refused it in a document and in a query
-(`testing/reproducers/half_an_emoji_is_refused.py`). Nothing was lost or wrong, and an import of such a document exited with 1.
+(`testing/reproducers/clients/half_an_emoji_is_refused.py`). Nothing was lost or wrong, and an import of such a document exited with 1.
 
 **The cause.** [It was chosen](../writes/reading-sources.md), since such a string is no Unicode, but no manual said so.
 

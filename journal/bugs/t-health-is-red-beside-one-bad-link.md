@@ -1,6 +1,6 @@
 # T: Health was red beside one bad link
 
-**How it showed.** Found by a tester of the promises, with `testing/reproducers/health_is_red_beside_one_bad_link.py`. While only the link between a gateway and the leader was cut, that gateway said `red` and `"available": false`,
+**How it showed.** Found by a tester of the promises, with `testing/reproducers/operations/health_is_red_beside_one_bad_link.py`. While only the link between a gateway and the leader was cut, that gateway said `red` and `"available": false`,
 and acknowledged every write. The other gateways told the truth, and the alert that is shipped takes the best of them.
 
 **The cause.** Followers pass a gateway's proposals on, but its status knew of a leader only from the leader itself.

@@ -1,6 +1,6 @@
 # T: An import mapped a price as a float or a long by chance
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import_guesses_types_by_a_race.py`. The first document had 9.99 and the second 10. A third to a half of the imports made a `long`, which cut every price off.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import/import_guesses_types_by_a_race.py`. The first document had 9.99 and the second 10. A third to a half of the imports made a `long`, which cut every price off.
 
 **The cause.** Documents are dealt out to eight lanes, and the lane that arrived first decided the type.
 

@@ -1,6 +1,6 @@
 # T: An import stored the actions of a `_bulk` file as documents
 
-**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import_stores_bulk_actions.py`. Where the actions had a `routing` or a `version`, ten documents became twenty with made-up ids, and the command exited with 0.
+**How it showed.** Found by a tester of clients and of switching, with `testing/reproducers/import/import_stores_bulk_actions.py`. Where the actions had a `routing` or a `version`, ten documents became twenty with made-up ids, and the command exited with 0.
 
 **The cause.** It means to refuse such a file, but knew an action only if all its keys began with `_`.
 

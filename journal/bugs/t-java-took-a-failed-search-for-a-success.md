@@ -1,6 +1,6 @@
 # T: Java's high-level client took a failed search for a success
 
-**How it showed.** Found by a tester of the clients. For a search of a missing index in an `_msearch`, `isFailure()` was false and the error was gone (`testing/reproducers/java_takes_a_failed_search_for_a_success.py`).
+**How it showed.** Found by a tester of the clients. For a search of a missing index in an `_msearch`, `isFailure()` was false and the error was gone (`testing/reproducers/clients/java_takes_a_failed_search_for_a_success.py`).
 
 **The cause.** That client reads any member but `error` and `status` as the start of a result. Whole errors already went to it without an epoch, but not those inside an `_msearch`.
 

@@ -1,7 +1,7 @@
 # T: Plain calls of Java's high-level client got a 400
 
 **How it showed.** Found by a tester of the clients. Any `mget`, `create`, `docAsUpsert`, conditional update, point in time, histogram or `regexp` of that client was refused, and so four calls of Spring Data
-(`testing/reproducers/javas_plain_calls_are_refused.py`). Behind those, it could not read the list of points in time.
+(`testing/reproducers/clients/javas_plain_calls_are_refused.py`). Behind those, it could not read the list of points in time.
 
 **The cause.** The client spells out its defaults, such as `"version": -3`, repeats a URL in the body, and sends flags as numbers. Our readers refuse what they do not know.
 

@@ -1,6 +1,6 @@
 # T: JavaScript could not page past a missing `long`
 
-**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/javascript_cannot_page_past_a_missing_long.py`. `search_after` got a 400 once a page ended in a hit that lacked the field.
+**How it showed.** Found by a tester of OpenSearch's clients, with `testing/reproducers/paging/javascript_cannot_page_past_a_missing_long.py`. `search_after` got a 400 once a page ended in a hit that lacked the field.
 
 **The cause.** Such a hit shows the end of the type's range. JavaScript reads that as a double, and sends back 9223372036854776000, which is no `long`.
 

@@ -1,7 +1,7 @@
 # T: `now` was up to 150 ms off the gateway's clock
 
 **How it showed.** Found by a tester of the promises. With no fault, 78 of 100 searches of an idle cluster found an offer running that had ended up to 147 ms before they were sent:
-`testing/reproducers/now_is_not_the_gateways_clock.py`. With the leader's clock ahead, `now` could also be after the answer had arrived. `de33e19` promised the gateway's clock, and kept that.
+`testing/reproducers/search/now_is_not_the_gateways_clock.py`. With the leader's clock ahead, `now` could also be after the answer had arrived. `de33e19` promised the gateway's clock, and kept that.
 
 **The cause.** [The fix of B7](b7-now-was-before-an-acknowledged-write.md) let an epoch's time be 150 ms old if nothing had been written for 6 s, to save ticks, and 150 ms ahead always.
 

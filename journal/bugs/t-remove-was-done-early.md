@@ -1,6 +1,6 @@
 # T: `nodes remove` said "done" while the nodes still held replicas
 
-**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/remove_is_done_early.py`. A gateway was paused, nodes were added, and it woke while they were being removed again.
+**How it showed.** Found by a tester of the operator's tools, with `testing/reproducers/operations/remove_is_done_early.py`. A gateway was paused, nodes were added, and it woke while they were being removed again.
 The command printed "done" while they held all three copies of a partition. An operator who then discarded their disks would have lost acknowledged writes.
 
 **The cause.** A gateway took its roster before it asked the coordinator's members, though it is their answers that bring a newer one. So its first status had a live leader beside old nodes and moves.

@@ -1,6 +1,6 @@
 # T: `cluster replace` said done, and had deleted nothing
 
-**How it showed.** Found by a tester of the operator's tools. If a node's settings had a `dir`, it was started again on its old data (`testing/reproducers/replace_keeps_a_configured_directory.py`).
+**How it showed.** Found by a tester of the operator's tools. If a node's settings had a `dir`, it was started again on its old data (`testing/reproducers/operations/replace_keeps_a_configured_directory.py`).
 If `data/NAME` was a mount point, the command failed and left the node stopped.
 
 **The cause.** The command removed `data/NAME` itself, whatever that was and wherever the data lay.

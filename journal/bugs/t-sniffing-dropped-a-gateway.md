@@ -1,6 +1,6 @@
 # T: A client that sniffed passed over a gateway that coordinates
 
-**How it showed.** Found by a tester of clients, with opensearch-py and `testing/reproducers/sniffing_drops_a_gateway_that_coordinates.py`. Where every gateway had the roles `gateway,coordinator`, the client found "no viable hosts".
+**How it showed.** Found by a tester of clients, with opensearch-py and `testing/reproducers/clients/sniffing_drops_a_gateway_that_coordinates.py`. Where every gateway had the roles `gateway,coordinator`, the client found "no viable hosts".
 
 **The cause.** `_nodes` gave such a node only the role `cluster_manager`, and clients send nothing to a dedicated one.
 

@@ -14,5 +14,5 @@ Once every slot of a node was held like that, nothing gave one back. A node has 
 | Match the shares one after another, once all their positions have come | It mends this caller only. |
 | **Take the slot away whenever the step as a whole waits** | Kept. A pause holds its slot by itself, and not in that place, so it loses nothing. The cost is one uncontended lock for each wait. |
 
-**The test.** `testing/reproducers/steps_wait_for_their_own_slots.py` sends 20 rounds of 12 such phrases to nodes with one worker. Three builds without the fix stood still in the first, first and fourth round.
+**The test.** `testing/reproducers/overload/steps_wait_for_their_own_slots.py` sends 20 rounds of 12 such phrases to nodes with one worker. Three builds without the fix stood still in the first, first and fourth round.
 It holds with the fix, and without it if the searches go one at a time.

@@ -6,7 +6,7 @@
 
 **The fix.** It asks the C library. The row is unchanged.
 
-**The test.** `testing/reproducers/false_clock_misses_the_node.py`. The tester's own runs, with clocks that were falsified below the library and jumped by up to 400 days, lost nothing.
+**The test.** `testing/reproducers/operations/false_clock_misses_the_node.py`. The tester's own runs, with clocks that were falsified below the library and jumped by up to 400 days, lost nothing.
 
 **What it cost.** Nothing.
 

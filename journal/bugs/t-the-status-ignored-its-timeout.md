@@ -1,6 +1,6 @@
 # T: The status ignored its `timeout`
 
-**How it showed.** Found by the tester of the promises, with `testing/reproducers/status_ignores_its_timeout.py`. While a node was silent, the status, `_nodes`, `/metrics` and the tables of `_cat` took 0.3 s, whatever their `timeout`.
+**How it showed.** Found by the tester of the promises, with `testing/reproducers/operations/status_ignores_its_timeout.py`. While a node was silent, the status, `_nodes`, `/metrics` and the tables of `_cat` took 0.3 s, whatever their `timeout`.
 
 **The cause.** They ask every node, and waited for a fixed time.
 

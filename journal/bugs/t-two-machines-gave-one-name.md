@@ -1,7 +1,7 @@
 # T: Two machines gave their new nodes one name
 
 **How it showed.** Found by a tester of the operator's tools. `cluster add` ran on six machines at once, and exited with 0 on all, but the cluster had gained three nodes. The three twins waited with empty
-directories. After a power cut they came back first and passed for replacements, in all three zones. The nodes with the only copies were then turned away (`testing/reproducers/add_on_two_machines_gives_one_name.py`).
+directories. After a power cut they came back first and passed for replacements, in all three zones. The nodes with the only copies were then turned away (`testing/reproducers/operations/add_on_two_machines_gives_one_name.py`).
 
 **The cause.** A command took the first name that the status did not show, under a lock that is one machine's. It then waited for that name to serve, and saw the other machine's node.
 

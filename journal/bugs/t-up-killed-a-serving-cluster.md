@@ -1,7 +1,7 @@
 # T: A failed `cluster up` killed a cluster that was serving
 
 **How it showed.** Found by a tester of the operator's tools. A cluster's first `cluster up` was interrupted, and its nodes went on to serve. Any later `up` that failed, say on a taken port,
-killed all of them (`testing/reproducers/up_kills_a_serving_cluster.py`). Such a cluster's members were also still started with `--found`, and `up` still waited for every machine.
+killed all of them (`testing/reproducers/operations/up_kills_a_serving_cluster.py`). Such a cluster's members were also still started with `--found`, and `up` still waited for every machine.
 
 **The cause.** The file `founding` stood for "has never served", and only an `up` that succeeded removed it.
 

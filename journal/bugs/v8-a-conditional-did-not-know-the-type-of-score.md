@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of [the fix of `?:`](v8-a-conditional-made-a-float-of-a-whole-number.md), which tried it in searches.
 
-**How it showed.** `(featured ? 7 : _score) / 2` gave 3, and not 3.5: `testing/reproducers/conditional_beside_score_divides_whole_numbers.py`. Since that fix, `flag ? _value.length() : 0.5` was also promoted, which Painless does not do.
+**How it showed.** `(featured ? 7 : _score) / 2` gave 3, and not 3.5: `testing/reproducers/scripts/conditional_beside_score_divides_whole_numbers.py`. Since that fix, `flag ? _value.length() : 0.5` was also promoted, which Painless does not do.
 
 **The cause.** Every global was taken for a map, as those of an update are. The generated scripts are all updates.
 

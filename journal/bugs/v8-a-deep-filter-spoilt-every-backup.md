@@ -1,7 +1,7 @@
 # An alias with a deep filter spoilt every backup
 
 **How it showed.** An independent test of the operator's tools gave an alias a filter that was nested as deeply as a request may be. `backup` failed, and a snapshot was a `SUCCESS` from which that index could not be restored:
-`testing/reproducers/deep_alias_filter_spoils_every_backup.py`.
+`testing/reproducers/backups/deep_alias_filter_spoils_every_backup.py`.
 
 **The cause.** A saved definition puts two levels around an alias, and a restore's request three. [The same mistake](v8-a-deep-template-spoilt-every-snapshot.md) had been mended only for templates.
 

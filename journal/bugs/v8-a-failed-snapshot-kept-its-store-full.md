@@ -1,6 +1,6 @@
 # A failed snapshot kept its store full
 
-**How it showed.** An independent test of the operator's tools took room from a store for some seconds. The continuous backup never went on: `testing/reproducers/full_store_stops_the_continuous_backup_for_good.py`.
+**How it showed.** An independent test of the operator's tools took room from a store for some seconds. The continuous backup never went on: `testing/reproducers/backups/full_store_stops_the_continuous_backup_for_good.py`.
 
 **The cause.** A cleanup began only after a snapshot had succeeded. And a full store did not take the note of the failure, so a sweep would have spared the remains for a day.
 

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of the fix of Q4, which compared random analyzers with OpenSearch.
 
-**How it showed.** With the rule "ny, new york", a search for both words of "new york", or for that phrase, missed "ny": `testing/reproducers/flat_synonym_of_several_words_misses.py`.
+**How it showed.** With the rule "ny, new york", a search for both words of "new york", or for that phrase, missed "ny": `testing/reproducers/analysis/flat_synonym_of_several_words_misses.py`.
 
 **The cause.** Even this older filter gives a single word the length of all the words that it is equivalent to. We gave it the length 1, so the search asked for "ny york".
 

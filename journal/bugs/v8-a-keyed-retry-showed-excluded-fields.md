@@ -1,6 +1,6 @@
 # A keyed retry showed the fields that a mapping leaves out
 
-An independent check of clients' records retried an `_update?_source=true` after a switch had deleted its index, and got the whole source: `testing/reproducers/keyed_retry_shows_excluded_fields.py`.
+An independent check of clients' records retried an `_update?_source=true` after a switch had deleted its index, and got the whole source: `testing/reproducers/writes/keyed_retry_shows_excluded_fields.py`.
 
 ## The cause
 

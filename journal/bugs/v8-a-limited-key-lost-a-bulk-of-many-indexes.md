@@ -1,6 +1,6 @@
 # A limited key's bulk to over 256 indexes got a 400
 
-An independent test of clients sent a year of orders to daily indexes. With a limited key the whole bulk got a 400, which shippers drop: `testing/reproducers/limited_key_loses_a_bulk_of_many_indexes.py`.
+An independent test of clients sent a year of orders to daily indexes. With a limited key the whole bulk got a 400, which shippers drop: `testing/reproducers/security/limited_key_loses_a_bulk_of_many_indexes.py`.
 
 ## The cause
 

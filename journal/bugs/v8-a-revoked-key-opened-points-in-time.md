@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of [the fix of X1](v8-x1-a-revoked-key-still-read-and-wrote.md).
 
-**How it showed.** Requests that waited for a later `min_epoch` opened their pins after the revocation, each for a day: `testing/reproducers/revoked_key_opens_points_in_time.py`.
+**How it showed.** Requests that waited for a later `min_epoch` opened their pins after the revocation, each for a day: `testing/reproducers/security/revoked_key_opens_points_in_time.py`.
 
 **The cause.** A read was checked only once it had its answer, when a scroll had its pin already. Opening a point in time did not count as a read.
 

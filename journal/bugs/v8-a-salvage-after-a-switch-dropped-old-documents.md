@@ -1,7 +1,7 @@
 # A salvage after a switch dropped old documents
 
 **How it showed.** An independent test of the operator's tools had a node down during a switch with `delete_source`, and then lost the two other disks. `salvage` vouched for all up to that node's epoch, and left out its documents:
-`testing/reproducers/salvage_after_a_switch_drops_old_documents.py`.
+`testing/reproducers/storage/salvage_after_a_switch_drops_old_documents.py`.
 
 **The cause.** It saved only the indexes of the last catalog. The partitions had their documents under the source, which was deleted by then.
 

@@ -1,6 +1,6 @@
 # A score told a key with a filter of hidden features
 
-An independent test of clients worked out a rival's sales from one score: `testing/reproducers/filtered_key_learns_hidden_features.py`.
+An independent test of clients worked out a rival's sales from one score: `testing/reproducers/security/filtered_key_learns_hidden_features.py`.
 
 ## The cause
 

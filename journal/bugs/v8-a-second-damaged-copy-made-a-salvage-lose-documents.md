@@ -1,6 +1,6 @@
 # A second damaged copy made a salvage lose documents
 
-**How it showed.** An independent test of the operator's tools flipped one bit in each of two copies, whose checkpoints differed. Either alone gave 2,000 documents, and both together 1,925: `testing/reproducers/second_damaged_copy_makes_salvage_lose_documents.py`.
+**How it showed.** An independent test of the operator's tools flipped one bit in each of two copies, whose checkpoints differed. Either alone gave 2,000 documents, and both together 1,925: `testing/reproducers/storage/second_damaged_copy_makes_salvage_lose_documents.py`.
 
 **The cause.** A replay that met damage left out the whole segment, and so set aside every patch of its rows. The other copy knew those rows as dead, and had their successors only in the segment that it had left out itself.
 

@@ -1,6 +1,6 @@
 # A small bulk to many wide indexes passed the memory
 
-`amplify --seed 52091 --first 28 --cases 1` found this. One word for each of 256 indexes of 500 fields took a node of 768M to 1.9 GB: `testing/reproducers/small_bulk_to_many_wide_indexes_passes_memory.py`.
+`amplify --seed 52091 --first 28 --cases 1` found this. One word for each of 256 indexes of 500 fields took a node of 768M to 1.9 GB: `testing/reproducers/overload/small_bulk_to_many_wide_indexes_passes_memory.py`.
 
 ## The cause
 
@@ -23,6 +23,6 @@ A node of 768M takes 96 of the script's 256 items, and the others get a 429. A c
 
 ## What is left
 
-If such bulks go on, the node still passes its budget: `testing/reproducers/steady_writes_to_very_many_fields_pass_memory.py`. With the second option above, one bulk every five seconds took it to 1,153 MB, of which 631 MB stayed.
+If such bulks go on, the node still passes its budget: `testing/reproducers/overload/steady_writes_to_very_many_fields_pass_memory.py`. With the second option above, one bulk every five seconds took it to 1,153 MB, of which 631 MB stayed.
 Eight at a time, into keywords and on three cores in all, took it to 1,657 MB, and another client's writes timed out. What stays is probably the segments, which by their types keep some 350 bytes for each column.
 A cure has to leave those in the mapped files, and pace writes by what the groups' memtables really take.

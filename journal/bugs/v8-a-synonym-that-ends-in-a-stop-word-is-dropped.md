@@ -23,4 +23,4 @@ We refuse any gap, or leave that synonym out if the filter is `lenient`.
 | New `AnalysisRules` for new indexes | This is the right cure. It changes the formats of the catalog and of backups. |
 | Add the shortened synonym to a new definition | An analyzer without `stop` that shares the filter would get it too. |
 
-**The test.** `testing/reproducers/lenient_synonym_that_ends_in_a_stop_word_is_dropped.py` is expected to fail.
+**The test.** `testing/reproducers/analysis/lenient_synonym_that_ends_in_a_stop_word_is_dropped.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A client that had stopped waiting for a `100 Continue` lost its refusal
 
-An independent test of clients sent a bulk with `Expect` to a paused gateway, and after a second its body. It got a broken pipe in place of the 503: `testing/reproducers/expect_continue_loses_its_refusal.py`.
+An independent test of clients sent a bulk with `Expect` to a paused gateway, and after a second its body. It got a broken pipe in place of the 503: `testing/reproducers/clients/expect_continue_loses_its_refusal.py`.
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of clients.
 
-**How it showed.** Keyed buckets came with 100-200 before 50-100: `testing/reproducers/filter_path_reorders_keyed_buckets.py`.
+**How it showed.** Keyed buckets came with 100-200 before 50-100: `testing/reproducers/clients/filter_path_reorders_keyed_buckets.py`.
 
 **The cause.** An object was read into a sorted map.
 

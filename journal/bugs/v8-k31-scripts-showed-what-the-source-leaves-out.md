@@ -1,6 +1,6 @@
 # K31: scripts showed a limited key what a mapping leaves out of `_source`
 
-An independent test of clients sorted by `params._source.toString()`, and had an update throw its source: `testing/reproducers/limited_key_reads_excluded_fields_by_a_script.py`.
+An independent test of clients sorted by `params._source.toString()`, and had an update throw its source: `testing/reproducers/security/limited_key_reads_excluded_fields_by_a_script.py`.
 
 ## The cause
 

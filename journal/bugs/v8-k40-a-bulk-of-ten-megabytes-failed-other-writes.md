@@ -1,6 +1,6 @@
 # K40: a bulk of 10 MB made other clients' writes time out
 
-The manual advised bulks below 10 MB. A search for the costliest of those found that the advice was not enough: `testing/reproducers/costliest_bulks_fail_other_writes.py` has 36 shapes of bulk.
+The manual advised bulks below 10 MB. A search for the costliest of those found that the advice was not enough: `testing/reproducers/overload/costliest_bulks_fail_other_writes.py` has 36 shapes of bulk.
 On a release build, with three nodes on six quiet cores, six of them gave a bystander a 500 after its default `timeout`.
 
 | Shape | Items applied | The bystander's writes that failed, at each of two gateways |

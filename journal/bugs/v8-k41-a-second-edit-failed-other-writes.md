@@ -1,6 +1,6 @@
 # K41: the second edit of an outgrown document made other writes time out
 
-[The first fix](v8-k41-one-edit-failed-other-writes.md) left this, as `testing/reproducers/second_outgrown_edit_fails_other_writes.py`. Deleting that document, of 40 million values, took 8 s and failed another client's write too.
+[The first fix](v8-k41-one-edit-failed-other-writes.md) left this, as `testing/reproducers/overload/second_outgrown_edit_fails_other_writes.py`. Deleting that document, of 40 million values, took 8 s and failed another client's write too.
 
 ## The cause
 
@@ -22,7 +22,7 @@ A byte in each grant. On a cluster that is never quiet, no edit leaves such a do
 
 ## What is left
 
-A client that begins to write just after a lull waits for the whole edit, which with its tries took 22 and 29 s: `testing/reproducers/write_after_a_lull_meets_an_outgrown_edit.py`. So does one beside a copy, a restore or a reissue of that document. Deleting ten million postings held writes for 2.9 s.
+A client that begins to write just after a lull waits for the whole edit, which with its tries took 22 and 29 s: `testing/reproducers/overload/write_after_a_lull_meets_an_outgrown_edit.py`. So does one beside a copy, a restore or a reissue of that document. Deleting ten million postings held writes for 2.9 s.
 Only [building a version aside](e6-a-bulk-holds-up-other-writes.md) would cure that, short of refusing what the manual offers.
 
 ## A last attempt

@@ -1,6 +1,6 @@
 # K41: one small edit made other clients' writes time out
 
-A review found this as `testing/reproducers/outgrown_edit_holds_up_other_writes.py`. A document of 50,000 words gets 200 multi-fields, and is then patched. On a release build and six quiet cores that took 8 s,
+A review found this as `testing/reproducers/overload/outgrown_edit_holds_up_other_writes.py`. A document of 50,000 words gets 200 multi-fields, and is then patched. On a release build and six quiet cores that took 8 s,
 and with 200,000 numbers over 20 s. Other writes failed although they had the default `timeout`.
 
 ## The cause

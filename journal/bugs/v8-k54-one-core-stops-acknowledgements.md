@@ -1,6 +1,6 @@
 # K54: with far too few cores, an overload stops all acknowledgements (open)
 
-[An earlier entry](../overload/a-share-for-applying.md#a-surge-of-everything-again) saw this on a crowded machine. `testing/reproducers/overload_on_one_core_stops_acknowledgements.py` now shows it on a quiet one.
+[An earlier entry](../overload/a-share-for-applying.md#a-surge-of-everything-again) saw this on a crowded machine. `testing/reproducers/overload/overload_on_one_core_stops_acknowledgements.py` now shows it on a quiet one.
 Three nodes share one core, beside 120 clients with costly searches and 900 with bulks of 20 edits. In two runs of a release build, no write was acknowledged for 12 s and for 22 s, and most had an unknown outcome.
 
 ## The cause

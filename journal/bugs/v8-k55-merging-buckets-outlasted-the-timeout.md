@@ -1,6 +1,6 @@
 # K55: merging buckets outlasted the timeout
 
-The witness had seen an overloaded gateway answer late, and [a script with huge bulks](v8-k47-k55-not-reproduced.md) did not show it. `testing/reproducers/overloaded_gateway_answers_late.py` does.
+The witness had seen an overloaded gateway answer late, and [a script with huge bulks](v8-k47-k55-not-reproduced.md) did not show it. `testing/reproducers/overload/overloaded_gateway_answers_late.py` does.
 With three nodes on two cores and 120 clients, answers came 0.25 and 0.48 s late. On one core, a search with a `timeout` of 2 s took 6.2 s.
 
 ## The cause

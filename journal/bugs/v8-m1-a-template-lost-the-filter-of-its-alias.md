@@ -3,7 +3,7 @@
 **Who found it.** An independent test of definitions.
 
 **How it showed.** An index that was made by `PUT /{index}` got its template's alias without the filter, and a delete by that alias took
-everybody's documents. Backups saved the template without it too: `testing/reproducers/template_loses_the_filter_of_its_alias.py`.
+everybody's documents. Backups saved the template without it too: `testing/reproducers/mappings/template_loses_the_filter_of_its_alias.py`.
 
 **The cause.** Templates had a printer of aliases of their own, which was older than filters. Its text is parsed again for each new index.
 

@@ -3,7 +3,7 @@
 **Who found it.** An independent test of bulks.
 
 **How it showed.** A failed item got a 429 between items of its document that succeeded. Sending it again undid those:
-`testing/reproducers/false_429_in_a_bulk_undoes_a_later_write.py`.
+`testing/reproducers/writes/false_429_in_a_bulk_undoes_a_later_write.py`.
 
 **The cause.** A failure behind an item without room is turned into a 429, and that went by the id alone.
 

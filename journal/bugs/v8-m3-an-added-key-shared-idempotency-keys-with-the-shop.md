@@ -3,7 +3,7 @@
 **Who found it.** An independent test of API keys.
 
 **How it showed.** With the default secrets, a partner and the shop both sold under the key `order-1`. Both got a 200, and one sale was
-applied: `testing/reproducers/partners_key_takes_the_shops_idempotency_keys.py`.
+applied: `testing/reproducers/security/partners_key_takes_the_shops_idempotency_keys.py`.
 
 **The cause.** Where the file of keys names no application, its keys have an unknown one, and that matched every other.
 

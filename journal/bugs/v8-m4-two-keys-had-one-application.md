@@ -3,7 +3,7 @@
 **Who found it.** An independent test of API keys.
 
 **How it showed.** `vendor-13134` and `vendor-13797` shared their idempotency keys, so a sale was dropped:
-`testing/reproducers/two_keys_share_an_application.py`.
+`testing/reproducers/security/two_keys_share_an_application.py`.
 
 **The cause.** An application is 32 bits of a hash of its name, and only the file of keys was checked for collisions.
 

@@ -3,7 +3,7 @@
 **Who found it.** An independent test of connections.
 
 **How it showed.** A keyed bulk of 500 KB was sent again in time, to a gateway that was then frozen until the key had expired:
-`testing/reproducers/large_retry_in_a_socket_is_applied_twice.py`. A retry that was pipelined behind a slow request looked new as well.
+`testing/reproducers/writes/large_retry_in_a_socket_is_applied_twice.py`. A retry that was pipelined behind a slow request looked new as well.
 
 **The cause.** A request was dated by the kernel's time of the socket's last byte. What a full socket cannot take waits in the sender's kernel.
 

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of connections.
 
-**How it showed.** `DELETE /shop#old` deleted `shop`: `testing/reproducers/hash_in_a_path_writes_another_document.py`.
+**How it showed.** `DELETE /shop#old` deleted `shop`: `testing/reproducers/clients/hash_in_a_path_writes_another_document.py`.
 
 **The cause.** hyper's parser of URIs drops a fragment, and tells nobody.
 

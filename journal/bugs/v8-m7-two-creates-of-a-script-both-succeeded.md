@@ -3,7 +3,7 @@
 **Who found it.** An independent test of stored scripts.
 
 **How it showed.** Two `PUT /_scripts/x?create=true` both got a 200, and the keyed retry of one could get a 400:
-`testing/reproducers/two_creates_of_a_script_both_succeed.py`.
+`testing/reproducers/scripts/two_creates_of_a_script_both_succeed.py`.
 
 **The cause.** The gateway checked the condition, before it looked at the key, and then proposed a plain store.
 

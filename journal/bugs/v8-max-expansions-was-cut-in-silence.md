@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of the fixes of Q6 and X2.
 
-**How it showed.** A `match_phrase_prefix` with 10,000 expansions counted 1,024 of 3,000 listings: `testing/reproducers/max_expansions_is_cut_in_silence.py`.
+**How it showed.** A `match_phrase_prefix` with 10,000 expansions counted 1,024 of 3,000 listings: `testing/reproducers/search/max_expansions_is_cut_in_silence.py`.
 
 **The cause.** A phrase shared the parser of fuzzy words, and Lucene cuts the number only for those.
 

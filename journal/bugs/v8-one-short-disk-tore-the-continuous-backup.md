@@ -1,6 +1,6 @@
 # One short disk tore the continuous backup
 
-**How it showed.** An independent test of the operator's tools found it with `testing/reproducers/one_short_disk_tears_the_continuous_backup.py`. While one node of three was short of space, the continuous backup got gaps, although its store was sound. The reference said that changes go sooner then, and the guide that one such node changes nothing.
+**How it showed.** An independent test of the operator's tools found it with `testing/reproducers/backups/one_short_disk_tears_the_continuous_backup.py`. While one node of three was short of space, the continuous backup got gaps, although its store was sound. The reference said that changes go sooner then, and the guide that one such node changes nothing.
 
 **The cause.** On a tight disk, change logs gave way like the logs that are kept only for a slow peer. But a volume is dropped on all replicas, and even the newest was.
 

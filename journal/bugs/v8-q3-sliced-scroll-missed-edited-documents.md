@@ -27,7 +27,7 @@ Of more than 256 slices, the rest are empty. Slices that inherit the old rule st
 
 ## An export that pauses over the upgrade
 
-A client that ended each slice before it opened the next, with the upgrade's finish in between, got two rules in silence: `testing/reproducers/paused_export_by_slices_meets_two_rules.py`.
+A client that ended each slice before it opened the next, with the upgrade's finish in between, got two rules in silence: `testing/reproducers/upgrades/paused_export_by_slices_meets_two_rules.py`.
 The cluster has no trace of its earlier slices.
 
 The rule now hangs on the index. One from before version 9 gets the new rule from the first slice 0 that inherits nothing, and the catalog notes that.
@@ -47,7 +47,7 @@ That costs a proposal and a set in the catalog, both of version 9. An older inde
 ## What is still open
 
 A slice 0 that ends an old export and one that begins a new export are the same request to the same state. So the first gets only a warning, and after it the slices of any paused export get the new rule.
-Only the last two cures above would reach that. `testing/reproducers/export_that_ends_with_slice_0_meets_two_rules.py` is expected to fail.
+Only the last two cures above would reach that. `testing/reproducers/upgrades/export_that_ends_with_slice_0_meets_two_rules.py` is expected to fail.
 
 To refuse that first slice 0 would not close the bug, though it would fail the first export of every older index. Once one export has begun again, the slices of a second, paused one are the same requests as its own.
 And a worker that only repeats slice 0 would get the new rule. A whole cure needs something that names an export, and a point in time is that.

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of recovery.
 
-**How it showed.** The machines were stopped over 30 s apart, and one member came back at another address. No leader was ever elected: `testing/reproducers/moved_member_beside_a_vacant_seat_never_starts.py`.
+**How it showed.** The machines were stopped over 30 s apart, and one member came back at another address. No leader was ever elected: `testing/reproducers/consensus/moved_member_beside_a_vacant_seat_never_starts.py`.
 
 **The cause.** A member that is new at its address waits until its two peers have recorded the move. One of those had no vote, and could get it back only with the help of the member that waited.
 

@@ -18,5 +18,5 @@ The tests are `a_point_in_time_keeps_another_index_only_if_it_has_named_that` an
 
 The cost is that a lookup in another index fails under a point in time once that index is deleted, as it does without one.
 
-**Attacked.** An independent test of this fix found that dropping an index also drops it from the aliases of pinned epochs: `testing/reproducers/lookup_under_a_pit_reads_another_index.py`.
+**Attacked.** An independent test of this fix found that dropping an index also drops it from the aliases of pinned epochs: `testing/reproducers/paging/lookup_under_a_pit_reads_another_index.py`.
 So a lookup that was refused for naming two indexes later read the other. [That is fixed](v9-a-pinned-alias-lost-a-deleted-index.md).

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of recovery.
 
-**How it showed.** After a power cut, the member whose seat was vacant came up for a few seconds between the starts of the other two. Every request then got a 503: `testing/reproducers/survivor_waits_for_a_vacant_seat_for_ever.py`.
+**How it showed.** After a power cut, the member whose seat was vacant came up for a few seconds between the starts of the other two. Every request then got a 503: `testing/reproducers/consensus/survivor_waits_for_a_vacant_seat_for_ever.py`.
 
 **The cause.** The first survivor took the second for the silent peer, and began an attempt without it. That attempt waited for the vacant seat without a limit, so no other was ever begun.
 

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of upgrades.
 
-**How it showed.** Both members of `b2e1ba4` failed at an entry that they could not read, and again after each restart: `testing/reproducers/keyed_delete_of_a_script_stops_a_mixed_cluster.py`.
+**How it showed.** Both members of `b2e1ba4` failed at an entry that they could not read, and again after each restart: `testing/reproducers/upgrades/keyed_delete_of_a_script_stops_a_mixed_cluster.py`.
 
 **The cause.** A refusal is logged under its idempotency key. This one had a kind of error that is new in version 8, and each caller had to remember to translate that.
 

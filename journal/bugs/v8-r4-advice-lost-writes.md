@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of recovery.
 
-**How it showed.** An operator who knew that one disk was an older copy took the way that had no condition, and lost 30 documents in silence: `testing/reproducers/advice_to_start_an_empty_member_loses_writes.py`.
+**How it showed.** An operator who knew that one disk was an older copy took the way that had no condition, and lost 30 documents in silence: `testing/reproducers/consensus/advice_to_start_an_empty_member_loses_writes.py`.
 
 **The cause.** An empty disk beside an older one is two losses of state. The advice tied only `--without-seed` to that condition.
 

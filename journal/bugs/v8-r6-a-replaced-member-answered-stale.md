@@ -31,7 +31,7 @@ A member that is cut off just as the successor registers has not heard of it, an
 
 ## Attacked
 
-An independent test of this fix found that it can shut out a living member: `testing/reproducers/late_messages_shut_out_a_living_member.py`. A follower restarts twice beside a stalled link.
+An independent test of this fix found that it can shut out a living member: `testing/reproducers/consensus/late_messages_shut_out_a_living_member.py`. A follower restarts twice beside a stalled link.
 Its own fence arrives late, and then an envelope of the short-lived process, which passes for its successor. That is open. The fix stays, since a second leader is worse.
 One cure that has not been tried is to tell the sender of a retired ticket so, and have it recover again. That needs a change of the model first.
 

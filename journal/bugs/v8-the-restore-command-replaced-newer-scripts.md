@@ -1,7 +1,7 @@
 # The restore command replaced newer scripts
 
 **How it showed.** An independent test of the operator's tools got a deleted index back by the guide's `epochal restore --repository vault --snapshot monday`. A script and a template went back to their old definitions, without a word:
-`testing/reproducers/restore_command_replaces_newer_scripts.py`.
+`testing/reproducers/backups/restore_command_replaces_newer_scripts.py`.
 
 **The cause.** The command asked for the global state unless it had an `--index`, and the API then replaces namesakes.
 

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of clients.
 
-**How it showed.** `?docvalue_fields=` dropped those of the body, and `_explain?q=` passed over its query: `testing/reproducers/url_overrules_parts_of_a_body.py`.
+**How it showed.** `?docvalue_fields=` dropped those of the body, and `_explain?q=` passed over its query: `testing/reproducers/clients/url_overrules_parts_of_a_body.py`.
 
 **The cause.** Every parameter replaced its namesake in the body. OpenSearch has a rule for each endpoint.
 

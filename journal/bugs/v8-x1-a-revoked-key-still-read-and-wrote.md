@@ -3,7 +3,7 @@
 **Who found it.** An independent test of API keys.
 
 **How it showed.** Its holder sent the heads of requests before the revocation, and made up their bodies afterwards:
-`testing/reproducers/revoked_key_still_writes_and_reads.py`. A read that waited for changes got later ones too.
+`testing/reproducers/security/revoked_key_still_writes_and_reads.py`. A read that waited for changes got later ones too.
 
 **The cause.** A key was looked at once, before the body.
 

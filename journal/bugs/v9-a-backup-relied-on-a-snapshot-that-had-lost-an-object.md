@@ -1,8 +1,8 @@
 # A backup relied on a snapshot that had lost an object
 
 **How it showed.** An independent reading of backups removed one object of a snapshot, which was then listed as `FAILED`.
-The retention still deleted the whole snapshot before it, and with that the only way to restore some epochs: `testing/reproducers/retention_keeps_a_hollow_snapshot_for_a_whole_one.py`.
-And a continuous backup that had no other covered nothing for up to an hour, with no error and no lag: `testing/reproducers/backup_rests_on_a_hollow_snapshot.py`.
+The retention still deleted the whole snapshot before it, and with that the only way to restore some epochs: `testing/reproducers/backups/retention_keeps_a_hollow_snapshot_for_a_whole_one.py`.
+And a continuous backup that had no other covered nothing for up to an hour, with no error and no lag: `testing/reproducers/backups/backup_rests_on_a_hollow_snapshot.py`.
 
 **The cause.** [Listings and restores had learnt](v8-a-sweep-hollows-what-a-rollback-brings-back.md) to look for objects, but the retention and the backup's check of its base believed the manifest.
 

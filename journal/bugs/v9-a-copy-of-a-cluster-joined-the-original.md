@@ -1,7 +1,7 @@
 # A copy of a cluster joined the original
 
 **How it showed.** An independent test of the operator's tools copied a stopped cluster, gave the copy addresses and seeds of its own, and started it while one node of the original was restarting.
-A `DELETE` at the copy then deleted the original's index: `testing/reproducers/clone_joins_the_original_cluster.py`.
+A `DELETE` at the copy then deleted the original's index: `testing/reproducers/consensus/clone_joins_the_original_cluster.py`.
 
 **The cause.** Where a seed and the roster differ, a node [calls whichever answers](c2-members-never-met-again.md). The copy's roster had the original's addresses, and the original answered there with the same id.
 It took the copy's node for one of its own that had moved.
@@ -22,7 +22,7 @@ A member now counts as a twin's only if it also introduces itself by the address
 
 ## Still open
 
-The same test then started the copy first, but for one data node. The copy read from the original's node of that name: `testing/reproducers/clone_reads_a_node_of_the_original.py`.
+The same test then started the copy first, but for one data node. The copy read from the original's node of that name: `testing/reproducers/consensus/clone_reads_a_node_of_the_original.py`.
 
 Such a node has no roster to show, and its introduction is the same in both histories. The copy could look for the original's members at their former addresses, and shun what those list.
 But that would come too late for the first calls, and fail while those members are down. A cure needs something in the introduction that tells the histories apart, or a command that gives a copy a new id. Neither was built, since both change formats.

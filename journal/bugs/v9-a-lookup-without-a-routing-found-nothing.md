@@ -7,6 +7,6 @@ A `more_like_this` of such a document found nothing either. OpenSearch finds it 
 
 **The fix.** Only a routing that is given, or is the alias's, can miss a document. A mapping that requires one still gives a 400.
 
-**The test.** `a_query_that_gives_no_routing_finds_a_routed_document`, and `testing/reproducers/lookup_without_a_routing_finds_nothing.py`.
+**The test.** `a_query_that_gives_no_routing_finds_a_routed_document`, and `testing/reproducers/search/lookup_without_a_routing_finds_nothing.py`.
 
 **What it cost.** Nothing.

@@ -1,6 +1,6 @@
 # A lost file had an older epoch restored
 
-**How it showed.** An independent test of the operator's tools deleted the log's newest definitions. A restore of the last epoch succeeded, with 1 of 101 documents: `testing/reproducers/lost_definitions_restore_an_older_epoch.py`.
+**How it showed.** An independent test of the operator's tools deleted the log's newest definitions. A restore of the last epoch succeeded, with 1 of 101 documents: `testing/reproducers/backups/lost_definitions_restore_an_older_epoch.py`.
 
 **The cause.** [An earlier fix](v8-a-store-that-went-back-left-backups-without-their-objects.md) took the last segments for never saved if they lacked an object.
 

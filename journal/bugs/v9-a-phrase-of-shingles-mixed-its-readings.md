@@ -2,7 +2,7 @@
 
 **Who found it.** The comparison with OpenSearch that followed [an earlier fix](v9-a-shorter-synonym-left-a-gap-among-shingles.md).
 
-**How it showed.** With "ny, new york, big apple city" in a `synonym_graph`, "new york tv" missed itself in `._3gram`: `testing/reproducers/phrase_on_shingles_mixes_synonyms_of_several_lengths.py`.
+**How it showed.** With "ny, new york, big apple city" in a `synonym_graph`, "new york tv" missed itself in `._3gram`: `testing/reproducers/analysis/phrase_on_shingles_mixes_synonyms_of_several_lengths.py`.
 
 **The cause.** The shingles of all readings share one row of positions. The phrase needed one at each, also where only the longest reading has any.
 

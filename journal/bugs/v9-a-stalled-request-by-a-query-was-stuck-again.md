@@ -8,6 +8,6 @@
 
 **The fix.** Until there is a bookmark, a request whose pin has gone begins again. A first version did so for any failure of that kind. An independent reading showed that this included the refusal which guards against J1, so now only that one read is covered.
 
-**The test.** `testing/reproducers/stalled_keyed_by_query_is_stuck.py`, and `a_request_by_a_query_whose_gateway_stalls_until_its_pin_has_ended_is_applied_by_a_retry`.
+**The test.** `testing/reproducers/by-query/stalled_keyed_by_query_is_stuck.py`, and `a_request_by_a_query_whose_gateway_stalls_until_its_pin_has_ended_is_applied_by_a_retry`.
 
 **What it cost.** Nothing.

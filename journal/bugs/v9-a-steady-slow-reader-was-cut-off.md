@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of the fix of X11.
 
-**How it showed.** An answer of 9 MB that was read at 25 KB/s ended half way: `testing/reproducers/steady_slow_reader_is_cut_off.py`.
+**How it showed.** An answer of 9 MB that was read at 25 KB/s ended half way: `testing/reproducers/clients/steady_slow_reader_is_cut_off.py`.
 
 **The cause.** Only a write that succeeds shows that a client reads. The kernel took 4 MB, and woke the writer only once a third of that was gone.
 

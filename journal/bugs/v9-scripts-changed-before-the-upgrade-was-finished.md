@@ -3,7 +3,7 @@
 **Who found it.** An independent test of upgrades, in the fixes of P2 to P6.
 
 **How it showed.** At version 8, one search of one point in time had other buckets on each build. A running `_update_by_query` failed half way when a new gateway resumed it:
-`testing/reproducers/scripts_change_before_the_upgrade_is_finished.py`.
+`testing/reproducers/upgrades/scripts_change_before_the_upgrade_is_finished.py`.
 
 **The cause.** Only the scripts that replicas run went by the cluster version. The others were thought safe to mend at once, since they decide nothing of an epoch.
 

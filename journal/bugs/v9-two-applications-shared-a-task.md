@@ -8,6 +8,6 @@
 
 **The fix.** All three now use one function.
 
-**The test.** `testing/reproducers/two_applications_share_a_task.py`, and `two_applications_that_send_the_same_keyed_request_in_one_epoch_each_get_a_task`.
+**The test.** `testing/reproducers/security/two_applications_share_a_task.py`, and `two_applications_that_send_the_same_keyed_request_in_one_epoch_each_get_a_task`.
 
 **What it cost.** Nothing.

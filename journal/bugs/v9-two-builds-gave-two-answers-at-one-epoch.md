@@ -2,7 +2,7 @@
 
 **Who found it.** An independent test of upgrades.
 
-**How it showed.** Under one point in time, a new gateway found other hits than an old one: `testing/reproducers/upgrade_changes_prefixes_and_synonyms_of_a_pit.py`.
+**How it showed.** Under one point in time, a new gateway found other hits than an old one: `testing/reproducers/upgrades/upgrade_changes_prefixes_and_synonyms_of_a_pit.py`.
 
 **The cause.** Fixes of what a search means held at once, and did not [go by the version of its epoch](t-searches-go-by-their-epochs-version.md).
 

@@ -11,7 +11,7 @@ DAY = 86_400
 
 class Skewed(Cluster):
     def up(self):
-        source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../faults/src/clock.c")
+        source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../faults/src/clock.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{self.dir}/clock.so", source, "-ldl"], check=True)
         with open(f"{self.dir}/offset", "wb") as offset:
             offset.write(struct.pack("q", DAY))

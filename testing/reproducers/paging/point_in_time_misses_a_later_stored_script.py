@@ -22,7 +22,7 @@ def body(cluster):
     assert search(old, "v1") == 200
     if (statuses := (search(old, "v2"), search(pin(), "v2"))) != (404, 200):
         return f"the old and a new point in time give {statuses}"
-    steps = (pathlib.Path(__file__).resolve().parents[2] / "CHANGELOG.md").read_text()
+    steps = (pathlib.Path(__file__).resolve().parents[3] / "CHANGELOG.md").read_text()
     if "| Store or replace a script while a point in time" not in steps:
         return "the changelog has no step"
 

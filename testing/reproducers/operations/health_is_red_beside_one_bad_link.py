@@ -9,7 +9,7 @@ It needs ../promises/cluster.py, and what that needs: `unshare`, `nsenter`, `set
 """
 from rig import *
 
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../promises"))
 import cluster as network
 
 PORT = int(sys.argv[2]) if len(sys.argv) > 2 else 11100

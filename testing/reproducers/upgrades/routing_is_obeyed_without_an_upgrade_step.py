@@ -26,7 +26,7 @@ def body(cluster):
     as_advised = program("new", {"routing": "anna"}, routing="anna"), cluster.ask("PUT", "/orders/_doc/1?routing=anna", {})[0]
     if (as_before, as_advised) != (((404, 409, False, 1), 400), ((200, 200, False, 0), 201)):
         return f"without the routing a program gets {as_before}, and with it {as_advised}"
-    steps = (pathlib.Path(__file__).resolve().parents[2] / "CHANGELOG.md").read_text()
+    steps = (pathlib.Path(__file__).resolve().parents[3] / "CHANGELOG.md").read_text()
     if "| Declare a `routing` for an alias, or a required `_routing` |" not in steps:
         return "the changelog has no step"
 

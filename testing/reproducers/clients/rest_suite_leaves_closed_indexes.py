@@ -23,7 +23,7 @@ def body(cluster):
             file = pathlib.Path(folder, name)
             file.parent.mkdir(parents=True, exist_ok=True)
             file.write_text(json.dumps(content))
-        runner = pathlib.Path(__file__).resolve().parents[1] / "rest-suite/run"
+        runner = pathlib.Path(__file__).resolve().parents[2] / "rest-suite/run"
         done = subprocess.run([sys.executable, runner, folder, cluster.nodes()["a1"]["url"], "own"], capture_output=True, text=True)
     assert done.stdout.startswith("passed"), done
     return None if done.stdout.endswith("3 passed, 0 failed, 0 skipped\n") else done.stdout + done.stderr

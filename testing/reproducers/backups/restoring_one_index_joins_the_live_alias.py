@@ -24,7 +24,7 @@ def body(c):
 
     without = {**saved["definition"], "aliases": {}}
     assert outcome("control", without) == (1, 200), "the control failed"
-    manual = os.path.join(os.path.dirname(__file__), "../../docs/operations.md")
+    manual = os.path.join(os.path.dirname(__file__), "../../../docs/operations.md")
     is_warned = os.path.exists(manual) and "aliases" in open(manual).read().partition("To restore one index")[2].partition("\n\n")[0]
     count, status = outcome("monday", without if is_warned else saved["definition"])
     return (count, status) != (1, 200) and f"the alias finds {count} documents where there is 1, and a write to it gets a {status}"

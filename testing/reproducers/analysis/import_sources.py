@@ -1,0 +1,1 @@
+../shared/import_sources.py

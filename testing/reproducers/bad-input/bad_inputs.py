@@ -1,0 +1,1 @@
+../shared/bad_inputs.py

@@ -1,0 +1,1 @@
+../shared/plain_sockets.py

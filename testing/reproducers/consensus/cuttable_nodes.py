@@ -1,0 +1,1 @@
+../shared/cuttable_nodes.py

@@ -1,0 +1,1 @@
+../shared/hand_started.py

@@ -1,0 +1,1 @@
+../shared/named_nodes.py

@@ -1,0 +1,1 @@
+../shared/search_flood.py
