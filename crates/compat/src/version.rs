@@ -19,9 +19,11 @@ impl ClusterVersion {
     pub const V8: ClusterVersion = ClusterVersion(8);
     /// The messages, formats and rules that it takes to mend the bugs of version 8. `docs/upgrading.md` lists them.
     pub const V9: ClusterVersion = ClusterVersion(9);
+    /// The messages, formats and rules of release 0.10. `docs/upgrading.md` lists them.
+    pub const V10: ClusterVersion = ClusterVersion(10);
 
     /// The last of those above.
-    pub const NEWEST: ClusterVersion = ClusterVersion::V9;
+    pub const NEWEST: ClusterVersion = ClusterVersion::V10;
 }
 
 impl Default for ClusterVersion {
