@@ -33,7 +33,7 @@ pub use epochal_coordinator::{
     NewJob, RunId, Switch,
 };
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
-pub use epochal_replica::{Phase, Timing, messages::LARGE_SLICE_BYTES};
+pub use epochal_routes::{Phase, Timing, messages::LARGE_SLICE_BYTES};
 pub use epochal_search::{
     Frequency, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object, occurrences,
     rank_objects, windows,
@@ -51,7 +51,7 @@ use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime, Pool, WallTime};
 use epochal_platform::{Host, rpc::Rpc};
-use epochal_replica::Routes;
+use epochal_routes::Routes;
 use epochal_search::Estimates;
 use parking_lot::Mutex;
 use read::joint_fetch::JointFetches;

@@ -3,13 +3,13 @@
 use crate::keeper::lagging::CatchUpThrottle;
 use crate::keeper::large::Turns;
 use crate::keeper::poison::Blame;
-use crate::messages::Refusal;
 use crate::partition::HURRY;
-use crate::routes::Routes;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, Pool, ReplicaSet};
 use epochal_platform::rpc::{self, Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::{DiskClaims, Host};
+use epochal_routes::Routes;
+use epochal_routes::messages::Refusal;
 use epochal_store::Commons;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};

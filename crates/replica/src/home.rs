@@ -28,7 +28,7 @@ pub(crate) struct Home {
 
 /// Both peers agree on another result for this epoch. No checksum would show that after a restart, so it is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub enum Verdict {
     /// They came to it independently, so this replica is wrong.
     Outvoted(Epoch),
     /// One may have it from the other, so nobody can tell who is wrong.

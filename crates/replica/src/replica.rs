@@ -6,12 +6,13 @@ use crate::jobs::Jobs;
 use crate::keeper::lagging::FAR;
 use crate::keeper::lineage::Lineage;
 use crate::keeper::loans::Loans;
-use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
-use crate::tuning::hedging::BRIEF_WAIT;
+use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog};
+use crate::tuning::reading::BRIEF_WAIT;
 use bytes::Bytes;
 use epochal_coordinator::Fingerprint;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Wal, off_the_workers};
+use epochal_routes::messages::Refusal;
 use epochal_store::{Commons, Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
 use parking_lot::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -228,10 +229,8 @@ impl Replica {
 }
 
 /// To whoever asks, a damaged replica is like one that is behind: another is asked, and this one will catch up.
-impl From<Damage> for Refusal {
-    fn from(_: Damage) -> Refusal {
-        Refusal::Behind
-    }
+pub(crate) fn refusal_for(_: Damage) -> Refusal {
+    Refusal::Behind
 }
 
 /// Files without a manifest are left by a crash in the first flush, and the log then has all that they do. Otherwise the

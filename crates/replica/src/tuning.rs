@@ -1,7 +1,7 @@
 //! Values that were fitted by measurement, and that another machine or load might want otherwise.
 //!
 //! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
-//! the code that relies on them. The prices in `partition/prices.rs` were fitted too, but they are rules, which
+//! the code that relies on them. The prices in `epochal-edits` were fitted too, but they are rules, which
 //! every replica must share.
 
 /// When a replica is too busy for another step of a search.
@@ -61,48 +61,12 @@ pub mod scheduler {
     pub const MAX_SPARED_IN_A_ROW: u32 = 3;
 }
 
-/// When a second replica is asked.
-pub mod hedging {
+/// How long a read waits for an epoch that the replica is about to have.
+pub mod reading {
     use std::time::Duration;
 
-    /// How long a replica that was slow or behind is asked last.
-    pub const SHUN: Duration = Duration::from_millis(300);
-    /// How many times as long a small request waits for a busy replica as for a silent one.
-    pub const ROUNDS_FOR_THE_BUSY: u32 = 4;
-    /// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
-    /// hedge costs this many unless it wins.
-    pub const HEDGE_COST: u32 = 20;
-    pub const MIN_PATIENCE: Duration = Duration::from_millis(20);
-    pub const MAX_PATIENCE: Duration = Duration::from_millis(50);
-    /// About one fetch in so many is late enough for a second copy, and one step in so many. Credits allow one in so many.
-    pub const LATE_FETCHES_ONE_IN: u32 = 12;
-    pub const LATE_STEPS_ONE_IN: u32 = 20;
-    pub const STRAGGLER_COST: u32 = 10;
-    /// Timers are no finer than half of this.
-    pub const MIN_STRAGGLING: Duration = Duration::from_millis(2);
     /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
     pub const BRIEF_WAIT: Duration = Duration::from_millis(12);
-}
-
-/// When searches go to another zone than their own, since its replica is slow.
-pub mod routing {
-    use std::time::Duration;
-
-    /// Its delay must be so many times another's, and longer by this much again.
-    pub const SLOWER: u32 = 2;
-    pub const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(3);
-    /// A call that waited for a frozen node says little of the next.
-    pub const MAX_DELAY: Duration = Duration::from_millis(20);
-    pub const DELAY_KEPT: Duration = Duration::from_secs(10);
-    /// One call in so many still goes to it, to see if it has recovered. That is too few to set the p99.
-    pub const TRIED_ONE_IN: u32 = 256;
-    /// Between machines more do, since one that is late soon has a second copy.
-    pub const TRIED_BETWEEN_MACHINES_ONE_IN: u32 = 32;
-    /// There, a node loses calls once its delay exceeds the usual one by a margin, and all of them at so many margins. The
-    /// margin is this part of the usual delay, and at least so long.
-    pub const MARGINS_TO_LOSE_ALL: f64 = 3.0;
-    pub const MARGINS_IN_A_DELAY: u32 = 4;
-    pub const MIN_MARGIN: Duration = Duration::from_millis(1);
 }
 
 /// Where an epoch is applied, and how far that gives way to searches.

@@ -20,7 +20,7 @@ mod system {
 use epochal_coordinator::{Catalog, Decision, Joined, Proposal, ReadWatermark, Report, Roster, Sealed};
 use epochal_platform::copying;
 use epochal_platform::rpc::{Introduction, Request};
-use epochal_replica::messages::*;
+use epochal_routes::messages::*;
 use frame::Parsed;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;

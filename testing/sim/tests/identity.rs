@@ -5,7 +5,7 @@ use epochal_model::{
 };
 use epochal_node::{Config, Node};
 use epochal_platform::{Host, sim::World};
-use epochal_replica::{Survivor, read_remains};
+use epochal_salvage::{Survivor, read_remains};
 use epochal_sim::Condition::{self, AddressTaken, Down};
 use epochal_sim::{Client, Shape, Simulation};
 

@@ -8,14 +8,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
 use epochal_compat::{ClusterVersion, Since};
+use epochal_edits::{Budget, Editor};
 use epochal_model::{
     Action, Epoch, EpochHead, GroupId, Grouping, Index, IndexId, LogTime, Quota, Seq, Slot, Update, cost,
 };
 use epochal_platform::Host;
-use epochal_replica::{
-    Budget, Editor,
-    messages::{Item, ItemRef},
-};
+use epochal_routes::messages::{Item, ItemRef};
 use epochal_source::parse_mapping;
 use epochal_store::{Options, Store};
 use rayon::prelude::*;
@@ -94,7 +92,7 @@ struct Zone {
     index: Index,
     head: EpochHead,
     next_seq: Seq,
-    partitions: Vec<(Store, Editor)>,
+    partitions: Vec<(Store, Editor<'static>)>,
     groups: Vec<Store>,
 }
 

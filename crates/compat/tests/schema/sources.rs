@@ -25,8 +25,12 @@ pub fn read(crates: &Path) -> BTreeSet<String> {
     for entry in fs::read_dir(crates).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         if entry.path().is_dir() && !OTHER_CRATES.contains(&name.as_str()) {
-            // The last release had these two in one crate.
-            let name = if name == "segment" { "store" } else { &name };
+            // The records name these by the crates that they were taken out of.
+            let name = match name.as_str() {
+                "segment" => "store",
+                "edits" | "routes" | "salvage" => "replica",
+                name => name,
+            };
             read_folder(name, &entry.path().join("src"), &mut items);
         }
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use epochal_coordinator::Remains;
 use epochal_model::{Action, Epoch, Grouping, Index, IndexId, ReplicaSet, Schema, Slot, UnknownFields, Update};
 use epochal_platform::Host;
-use epochal_replica::{SetAside, Survivor, read_remains};
+use epochal_salvage::{SetAside, Survivor, read_remains};
 use indicatif::ProgressBar;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -7,7 +7,7 @@ use epochal_compat::ClusterVersion;
 use epochal_coordinator::Intent;
 use epochal_heat::Heat;
 use epochal_model::{ErrorKind, Index, IndexId, ReplicaSet, Seq};
-use epochal_replica::{Hedge, messages::SampleWrites};
+use epochal_routes::{Hedge, messages::SampleWrites};
 use futures::future::{join, join_all};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};

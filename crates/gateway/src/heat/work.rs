@@ -3,7 +3,7 @@
 use epochal_heat::{Counter, Sample, keywords_without_columns};
 use epochal_model::{GroupId, Index, IndexId, Query, Term};
 use epochal_platform::{requests, rpc::Rpc};
-use epochal_replica::{Phase, Timing};
+use epochal_routes::{Phase, Timing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

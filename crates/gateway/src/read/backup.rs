@@ -4,8 +4,8 @@ use crate::{Gateway, Pin, Reader, deadline};
 use epochal_compat::Since;
 use epochal_coordinator::Intent;
 use epochal_model::{Epoch, Error, ErrorKind, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
-use epochal_replica::Hedge;
-use epochal_replica::messages::{Page, Scan};
+use epochal_routes::Hedge;
+use epochal_routes::messages::{Page, Scan};
 use std::{sync::Arc, time::Duration};
 
 const OVERVIEW_PATIENCE: Duration = Duration::from_millis(300);

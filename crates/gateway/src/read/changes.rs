@@ -9,8 +9,8 @@ use epochal_coordinator::{Catalog, ChangeLog};
 use epochal_model::{
     ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, IndexId, PartitionId, ReplicaSet, Seq,
 };
-use epochal_replica::Hedge;
-use epochal_replica::messages::{ChangeBlocks, ReadChanges};
+use epochal_routes::Hedge;
+use epochal_routes::messages::{ChangeBlocks, ReadChanges};
 use futures::future::try_join_all;
 use std::collections::VecDeque;
 

@@ -32,8 +32,8 @@ use epochal_model::{
     Account, Alias, Epoch, Error, ErrorKind, Fill, Index, IndexId, Partitioning, Query, ReplicaSet, WallTime,
 };
 use epochal_platform::Deadline;
-use epochal_replica::messages::Refusal;
-use epochal_replica::{Hedge, Phase, Timing};
+use epochal_routes::messages::Refusal;
+use epochal_routes::{Hedge, Phase, Timing};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 
 use super::Reader;
 use epochal_model::{Index, Query, Search};
-use epochal_replica::messages::Origin;
+use epochal_routes::messages::Origin;
 use std::cell::RefCell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;

@@ -1,7 +1,7 @@
 //! Keeps each read's [`Timing`], adds up those of searches, and logs the slow ones.
 
 use epochal_model::Epoch;
-use epochal_replica::{Phase, Timing};
+use epochal_routes::{Phase, Timing};
 use epochal_search::Plan;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};

@@ -6,8 +6,8 @@
 use super::{TIMEOUT, disk_pace::DiskPace, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, no_majority};
 use epochal_model::{Epoch, Error, Index, IndexId, PartitionId, ReplicaSet, Seq, Write};
-use epochal_replica::Hedge;
-use epochal_replica::messages::{ListOld, OldDocuments};
+use epochal_routes::Hedge;
+use epochal_routes::messages::{ListOld, OldDocuments};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;

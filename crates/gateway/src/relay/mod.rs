@@ -19,7 +19,7 @@ use epochal_coordinator::{Client, Incarnation, ProposalId, Roster, Watermark};
 use epochal_model::{Document, Epoch, IndexId, PartitionId, Seq, SourceFilter};
 use epochal_platform::rpc::{Lane, MaxReply, Peer, Request, Rpc};
 use epochal_platform::{Host, requests};
-use epochal_replica::messages::{ItemResult, Stage};
+use epochal_routes::messages::{ItemResult, Stage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};

@@ -4,7 +4,7 @@ use super::PATIENCE;
 use crate::{Shared, heat::ReadWork};
 use epochal_model::{GroupId, Grouping, Index, IndexId, ReplicaSet, ShardStatus, Split, SplitStatus};
 use epochal_platform::in_proportion_to;
-use epochal_replica::{Hedge, messages::CountWritten};
+use epochal_routes::{Hedge, messages::CountWritten};
 use futures::future::{join, join_all};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::timeout;

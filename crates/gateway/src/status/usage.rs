@@ -2,7 +2,7 @@
 
 use crate::{Gateway, Work};
 use epochal_model::{ReplicaSet, Usage};
-use epochal_replica::messages::ReadUsage;
+use epochal_routes::messages::ReadUsage;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;

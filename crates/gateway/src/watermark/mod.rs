@@ -18,7 +18,7 @@ use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Tenures, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
-use epochal_replica::Routes;
+use epochal_routes::Routes;
 use futures::future::{join, join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};

@@ -21,10 +21,10 @@ use epochal_model::{
     Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, Provenance,
     ReplicaSet, Slot, Write,
 };
-use epochal_replica::messages::{
+use epochal_routes::messages::{
     Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadResults, Slice, SliceRequest, Stage, Unstage,
 };
-use epochal_replica::{Hedge, ids};
+use epochal_routes::{Hedge, ids};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use std::{

@@ -6,7 +6,7 @@ use epochal_model::cost::{self, Estimate, Grant, Portion};
 use epochal_model::{
     ColumnId, Error, ErrorKind, Index, IndexId, PartitionId, Partitioning, Prepaid, Schema, Slot, Write,
 };
-use epochal_replica::ids;
+use epochal_routes::ids;
 use std::collections::BTreeMap;
 
 /// Of the fields that one request brings, unless all are for one index. The coordinator seals nothing while it adds them.

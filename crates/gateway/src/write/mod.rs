@@ -45,8 +45,8 @@ use epochal_model::{
     Account, Action, ApiKey, Error, ErrorKind, Expect, IdempotencyKey, IndexId, Provenance, Quota, Write, WriteOutcome,
 };
 use epochal_platform::in_proportion_to;
-use epochal_replica::ids;
-use epochal_replica::messages::LARGE_SLICE_BYTES;
+use epochal_routes::ids;
+use epochal_routes::messages::LARGE_SLICE_BYTES;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::future::{pending, poll_fn};

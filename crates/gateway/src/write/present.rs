@@ -5,8 +5,8 @@ use crate::watermark::View;
 use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Document, Epoch, Error, IndexId, ReplicaSet, Slot, SourceFilter};
-use epochal_replica::Hedge;
-use epochal_replica::messages::{Fetch, Wanted};
+use epochal_routes::Hedge;
+use epochal_routes::messages::{Fetch, Wanted};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

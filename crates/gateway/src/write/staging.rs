@@ -4,7 +4,7 @@ use epochal_coordinator::{Client, Incarnation, Roster, majority};
 use epochal_model::{NodeId, PartitionId, ReplicaSet};
 use epochal_platform::Backoff;
 use epochal_platform::rpc::{Call, Peer, Request, Rpc};
-use epochal_replica::messages::{LARGE_SLICE_BYTES, Refusal, Restage, Stage};
+use epochal_routes::messages::{LARGE_SLICE_BYTES, Refusal, Restage, Stage};
 use futures::future::{Shared, join_all};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;

@@ -9,22 +9,23 @@ use epochal_model::IndexId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 impl GroupChanges {
-    pub fn push(&mut self, index: IndexId, changes: Bytes) {
+    pub(crate) fn push(&mut self, index: IndexId, changes: Bytes) {
         self.checksum = self.checksum.wrapping_add(hash(index, &changes));
         self.by_index.push((index, changes));
     }
 
-    pub fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.by_index.iter().map(|(_, changes)| changes.len()).sum()
     }
 
-    pub fn append(&mut self, other: GroupChanges) {
+    pub(crate) fn append(&mut self, other: GroupChanges) {
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.by_index.extend(other.by_index);
     }
 }
 
 impl<B: AsRef<[u8]>> GroupChanges<B> {
+    /// Whether they match their checksum.
     pub fn is_intact(&self) -> bool {
         let hashes = self.by_index.iter().map(|(index, changes)| hash(*index, changes.as_ref()));
         hashes.fold(0, u64::wrapping_add) == self.checksum

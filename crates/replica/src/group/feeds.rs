@@ -1,13 +1,13 @@
 //! Makes groups' records from the partitions' feeds.
 
 use crate::context::Context;
-use crate::encode;
 use crate::messages::{Feed, GroupRecord, ReadFeed};
-use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, EpochHead, GroupId, Partitioning, ReplicaSet};
+use epochal_routes::Hedge;
+use epochal_routes::encode;
 use futures::future::try_join_all;
 use std::{collections::VecDeque, time::Duration};
 use tokio::time::sleep;

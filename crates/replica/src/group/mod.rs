@@ -12,16 +12,17 @@ mod steps;
 pub(crate) use steps::run_step;
 
 use crate::context::Context;
-use crate::decode;
 use crate::group::feeds::{EpochFeeds, Feeds, Unpulled};
 use crate::group::relay::relay_of;
 use crate::keeper::Upstream;
-use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal};
-use crate::replica::Replica;
-use crate::routes::Hedge;
+use crate::messages::{GroupRecord, ReadRelayed};
+use crate::replica::{Replica, refusal_for};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
+use epochal_routes::Hedge;
+use epochal_routes::decode;
+use epochal_routes::messages::{CountWritten, Refusal};
 use std::io;
 
 pub(crate) fn apply(replica: &Replica, record: &Bytes) -> io::Result<()> {
@@ -47,7 +48,8 @@ pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<
     let work = WORK_FOR_A_SHARD * request.shards.len();
     let count =
         |(index, shard)| replica.read_latest(index, |it| it.count(Term::postings_written(shard).as_bytes()) as u64);
-    Ok(epochal_platform::in_proportion_to(work, || request.shards.into_iter().map(count).collect::<Result<_, _>>())?)
+    epochal_platform::in_proportion_to(work, || request.shards.into_iter().map(count).collect::<Result<_, _>>())
+        .map_err(refusal_for)
 }
 
 /// Gets a group's records from its relay if it has one, and otherwise from the partitions.

@@ -10,11 +10,12 @@
 
 use crate::context::Context;
 use crate::group::feeds::{EpochFeeds, Feeds};
-use crate::messages::{PassOn, PassedOn, ReadRelayed, Refusal};
+use crate::messages::{PassOn, PassedOn, ReadRelayed};
 use bytes::Bytes;
 use epochal_coordinator::{Report, Roster, majority};
 use epochal_model::{Epoch, GroupId, Grouping, Layout, NodeId, PartitionId, ReplicaSet};
 use epochal_platform::rpc::Peer;
+use epochal_routes::messages::Refusal;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -20,13 +20,13 @@
 mod shares;
 
 use crate::group::scheduler::shares::Shares;
-use crate::messages::{Insistence, Origin};
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
     OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
     SLOWDOWN, WAITING_FOR_THE_DISK,
 };
 use epochal_platform::{TimeTaken, paging::is_memory_far_short};
+use epochal_routes::messages::{Insistence, Origin};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::oneshot;

@@ -7,14 +7,14 @@
 //! The search itself is [`epochal_search::answer`]. [`Running`] is its way to the other groups.
 
 use crate::group::scheduler::{self, Admitted, Class, Scheduler, Slot};
-use crate::messages::{Insistence, Refusal, RunStep, StepReply};
-use crate::replica::Replica;
-use crate::routes::{Hedge, Routes};
-use crate::timing::{Phase, Timing};
+use crate::replica::{Replica, refusal_for};
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
 use epochal_platform::paging::is_memory_far_short;
 use epochal_platform::{Deadline, off_the_workers, rpc::Heartbeat};
+use epochal_routes::messages::{Insistence, Refusal, RunStep, StepReply};
+use epochal_routes::{Hedge, Routes};
+use epochal_routes::{Phase, Timing};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
 use futures::{FutureExt, future::OptionFuture};
@@ -182,7 +182,7 @@ impl Running<'_> {
                     self.state.lock().slot = None;
                     Poll::Pending
                 }
-                Ok(Err(damage)) => Poll::Ready(Err(Refusal::from(damage))),
+                Ok(Err(damage)) => Poll::Ready(Err(refusal_for(damage))),
                 Err(OutOfTime) if self.deadline.has_passed() => Poll::Ready(Err(Refusal::Behind)),
                 // As if it needed too much memory, so the gateway sends it again as a long step.
                 Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),

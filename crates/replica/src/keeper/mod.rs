@@ -22,7 +22,7 @@ use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
 use crate::keeper::lagging::{FAR, Schedule};
 use crate::keeper::poison::Poison;
-use crate::messages::{ReadLog, Refusal};
+use crate::messages::ReadLog;
 use crate::partition::digests::{Divergence, Doubt};
 use crate::replica::Replica;
 use crate::tuning::applying::{
@@ -32,6 +32,7 @@ use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::Incarnation;
 use epochal_model::{Epoch, ReplicaSet};
+use epochal_routes::messages::Refusal;
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};

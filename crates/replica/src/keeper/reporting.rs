@@ -6,10 +6,10 @@ use crate::keeper::Keeper;
 use crate::keeper::poison::Poison;
 use crate::messages::PassOn;
 use crate::replica::{Progress, Replica};
-use crate::routes::Hedge;
 use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, Report, Roster};
 use epochal_model::{Epoch, ReplicaSet};
+use epochal_routes::Hedge;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::timeout;
 

@@ -15,12 +15,13 @@ use crate::messages::*;
 use crate::node::supervisor::{Slot, Supervisor};
 use crate::node::tenancy::{Supervisors, Tenancy};
 use crate::partition::Partition;
-use crate::replica::Replica;
-use crate::routes::Routes;
+use crate::replica::{Replica, refusal_for};
 use bytes::Bytes;
 use epochal_coordinator::{Client, Headroom, Joined};
 use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, Quota, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
+use epochal_routes::Routes;
+use epochal_routes::messages::*;
 use epochal_search::FilterCache;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -145,7 +146,9 @@ impl Replicas {
         rpc.serve_with(self, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
         rpc.serve_with(self, |this, r: Lacks| async move { Ok(this.supervisor(r.set)?.lacks(r.epoch)) });
         rpc.serve_with(self, |this, r: BeginCopy| async move { this.replica(r.set)?.begin_copy(r).await });
-        rpc.serve_with(self, |this, r: VerifyStore| async move { Ok(this.replica(r.0)?.store.verify().await?) });
+        rpc.serve_with(self, |this, r: VerifyStore| async move {
+            this.replica(r.0)?.store.verify().await.map_err(refusal_for)
+        });
         rpc.serve_with(self, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
     }
 

@@ -5,15 +5,15 @@
 //! times small slices get a glance, lest many costly ones be sealed before the first has made a debt.
 //! Nothing here affects what an epoch comes to, and replicas need not agree on it.
 
-use super::budget::Budget;
 use super::dry_run::dry_run;
 use super::{documents, sort_by_index};
-use crate::decode;
-use crate::messages::{ItemRef, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use crate::replica::Replica;
 use epochal_coordinator::Sealed;
+use epochal_edits::Budget;
 use epochal_model::cost::{Grant, Portion};
 use epochal_model::{Action, Epoch, EpochHead, Index, IndexId};
+use epochal_routes::decode;
+use epochal_routes::messages::{ItemRef, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, btree_map::Entry};

@@ -12,9 +12,10 @@
 use crate::context::Context;
 use crate::home::Verdict;
 use crate::keeper::lineage::Lineage;
-use crate::messages::{Digest, DigestReport, ReadDigests, Refusal};
+use crate::messages::{Digest, DigestReport, ReadDigests};
 use crate::replica::Replica;
 use epochal_model::{Epoch, NodeId, PartitionId, ReplicaSet};
+use epochal_routes::messages::Refusal;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{future::pending, ops::Range, time::Duration};

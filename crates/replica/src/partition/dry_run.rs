@@ -2,16 +2,15 @@
 //!
 //! [Costly](super::costly) requests are found in this way, and so is a slice's [footprint](super::footprint) on a tight disk.
 
-use super::{Budget, Editor, Writes};
+use super::Writes;
 use crate::replica::Replica;
 use epochal_coordinator::ProposalId;
-use epochal_model::{EpochHead, ErrorKind, Index, Seq};
+use epochal_edits::{Budget, DRY_RUN_SEQ, Editor};
+use epochal_model::{EpochHead, ErrorKind, Index};
 use epochal_store::Snapshot;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, io, sync::Arc};
 
-/// Above that of any version.
-pub(super) const DRY_RUN_SEQ: Seq = 1 << 48;
 /// More than wait at some dozens of gateways.
 const MAX_REMEMBERED: usize = 1024;
 

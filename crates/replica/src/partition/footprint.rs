@@ -7,13 +7,13 @@
 use super::dry_run::{Estimate, Remembered, dry_run};
 use super::{Budget, sort_by_index};
 use crate::context::Context;
-use crate::decode;
-use crate::messages::{ItemRef, Refusal, Slice, Stage};
 use crate::replica::Replica;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::cost::{self, ALLOWANCE_PER_BYTE};
 use epochal_model::{EpochHead, Index, IndexId, NodeId, Recording};
 use epochal_platform::WriteClaim;
+use epochal_routes::decode;
+use epochal_routes::messages::{ItemRef, Refusal, Slice, Stage};
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};

@@ -3,10 +3,10 @@
 //! They are rows of a hidden index, [`RESULTS`](epochal_coordinator::RESULTS), and so are logged, copied and expired
 //! like any others. A row's blob begins with its term, so that it can be transferred to a new partition too.
 
-use crate::messages::{ItemResult, Keep, Kept};
-use crate::{decode, encode};
 use epochal_coordinator::LONGEST_KEY_TTL;
 use epochal_model::{Epoch, EpochHead, Seq};
+use epochal_routes::messages::{ItemResult, Keep, Kept};
+use epochal_routes::{decode, encode};
 use epochal_store::{ChangeWriter, Snapshot};
 use std::io;
 

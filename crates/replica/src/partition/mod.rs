@@ -2,34 +2,19 @@
 //!
 //! Gateways first send it slices, which wait in [`staging`] if their [`footprint`] fits.
 //! Once their epoch is sealed, [`records`] joins them with
-//! it, and [`Partition::apply`] runs each write through [`edit`], within a [`budget`], and many in parallel
-//! [`chunks`]. That stores the new [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
+//! it, and [`Partition::apply`] has an [`Editor`] make each write.
+//! That stores the new [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
 //! results. Both wait until [`digests`] show that a peer has come to the same. When the number of partitions changes,
 //! they [`transfer`] their rows.
 
-mod budget;
-mod change_log;
-mod chunks;
 mod costly;
-mod decision;
 pub mod digests;
-mod documents;
 mod dry_run;
-mod edit;
 mod footprint;
-mod foresight;
-mod histories;
 mod kept;
-mod numbering;
-mod panics;
-mod patchwork;
-mod prices;
-mod pricing;
 mod recent;
 mod records;
-mod salvage;
 mod sampling;
-mod scripted;
 mod second_look;
 pub mod staging;
 #[cfg(test)]
@@ -37,38 +22,31 @@ mod tests;
 mod throttle;
 pub mod transfer;
 mod transfer_pace;
-mod uncertain;
-mod witness;
 
-pub use budget::{Budget, Payer};
-pub use edit::{Edited, Editor};
-pub use foresight::{Forecast, forecast, foresee};
-pub use histories::read_remains;
-pub(crate) use records::{SealedEpochs, cluster_of, fingerprints_of};
-pub use salvage::Survivor;
+pub(crate) use records::SealedEpochs;
+pub use records::{Record, cluster_of, fingerprints_of};
 pub(crate) use throttle::{HURRY, WriteThrottle};
-pub use uncertain::SetAside;
-pub use witness::Witnesses;
 
 use crate::context::Context;
-use crate::decode;
 use crate::messages::*;
-use crate::replica::Replica;
+use crate::replica::{Replica, refusal_for};
 use bytes::Bytes;
 use costly::{Ceilings, Finding, GREAT_EXCESS, Suspects, ordinary_cost};
 use digests::Digests;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
+use epochal_edits::{Budget, Editor, Oversight, Payer, change_log, documents};
 use epochal_heat::Sample;
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, ReplicaSet, Seq, Written, cost,
 };
+use epochal_routes::decode;
+use epochal_routes::messages::*;
 use epochal_store::{ChangeWriter, Snapshot};
 use footprint::Footprints;
 use kept::KeptResults;
 use parking_lot::Mutex;
 use recent::{Output, Recent};
-use records::Record;
 use second_look::SecondLook;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,13 +63,14 @@ const NEWCOMER_FOR: Duration = Duration::from_millis(20);
 const PARTS_KEPT_FOR_LAGGARDS: usize = 8;
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
-const PAGE_BYTES: usize = 1 << 20;
+/// About the most that one page of documents takes.
+pub const PAGE_BYTES: usize = 1 << 20;
 const RESULTS_WAIT: Duration = Duration::from_millis(500);
 
 /// One partition's part of a batch, read where it lies in the record.
-type BatchRequests<'a> = (ProposalId, Vec<SliceRequest<ItemRef<'a>>>);
+pub type BatchRequests<'a> = (ProposalId, Vec<SliceRequest<ItemRef<'a>>>);
 /// An epoch's writes to each index, in order, each with the request that pays for it.
-type Writes<'a> = BTreeMap<IndexId, Vec<(&'a ItemRef<'a>, Payer)>>;
+pub type Writes<'a> = BTreeMap<IndexId, Vec<(&'a ItemRef<'a>, Payer)>>;
 
 pub(crate) struct Partition {
     pub id: PartitionId,
@@ -100,7 +79,7 @@ pub(crate) struct Partition {
     staging: Arc<Staging>,
     incarnation: Incarnation,
     recent: Mutex<Recent>,
-    editor: Mutex<Editor>,
+    editor: Mutex<Editor<'static>>,
     suspects: Mutex<Suspects>,
     /// The latest batches that were found costly, with their excess and when.
     found_costly: dry_run::Remembered<(u64, Instant)>,
@@ -157,10 +136,15 @@ impl Partition {
 
     /// Applies the record of the next epoch. False, with nothing changed, if that would cost more than `patience`.
     pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
-        self.staging.throttle.keeping_turn(|| self.apply_record(record, patience))
+        self.staging.throttle.keeping_turn(|| self.apply_record(record, patience, None))
     }
 
-    fn apply_record(&self, record: &[u8], patience: u64) -> io::Result<bool> {
+    pub fn apply_record(
+        &self,
+        record: &[u8],
+        patience: u64,
+        oversight: Option<&mut dyn Oversight>,
+    ) -> io::Result<bool> {
         let began = self.replica.host.now();
         let Record { sealed, slices, parcels: received } = decode::<Record<&[u8]>>(record)?;
         let head = &sealed.head;
@@ -178,7 +162,10 @@ impl Partition {
 
         // Work out what the writes do. Nothing changes yet, so it is still possible to give up.
         let batches = self.decode_requests(&sealed, &slices)?;
-        let derived = self.derive(&sealed, &batches, patience, &mut self.editor.lock())?;
+        let derived = match oversight {
+            Some(oversight) => self.derive(&sealed, &batches, patience, &mut Editor::overseen_by(oversight))?,
+            None => self.derive(&sealed, &batches, patience, &mut self.editor.lock())?,
+        };
         let Some(Derived { mut changes, feeds, results, items, budget }) = derived else { return Ok(false) };
         let is_spoilt =
             self.batches(&sealed).zip(&slices).any(|(batch, slice)| self.staging.contradicts(batch.id, slice));
@@ -310,7 +297,7 @@ impl Partition {
     }
 
     /// The requests that this partition is to apply, without those that the coordinator has left out.
-    fn decode_requests<'a>(&self, sealed: &Sealed, slices: &[&'a [u8]]) -> io::Result<Vec<BatchRequests<'a>>> {
+    pub fn decode_requests<'a>(&self, sealed: &Sealed, slices: &[&'a [u8]]) -> io::Result<Vec<BatchRequests<'a>>> {
         let mut batches = Vec::new();
         for (batch, slice) in self.batches(sealed).zip(slices) {
             let Slice::<ItemRef> { mut requests } = decode(slice)?;
@@ -321,7 +308,7 @@ impl Partition {
     }
 
     /// The seq of this partition's first new version of an index, if it has writes to that.
-    fn first_seq(&self, sealed: &Sealed, index: IndexId) -> Option<Seq> {
+    pub fn first_seq(&self, sealed: &Sealed, index: IndexId) -> Option<Seq> {
         let allotment = sealed.allotments.iter().find(|at| at.index == index && at.partition == self.id);
         allotment.map(|allotment| allotment.first)
     }
@@ -475,7 +462,10 @@ impl Partition {
     pub async fn read_kept_results(self: &Arc<Self>, request: ReadKeptResults) -> Result<Option<Kept>, Refusal> {
         self.replica.reach(request.retried, RESULTS_WAIT).await?;
         self.vouch_for(RESULTS, request.retried).await?;
-        let kept = self.replica.read_latest(RESULTS, |kept| KeptResults::find(kept, request.key, request.epoch))?;
+        let kept = self
+            .replica
+            .read_latest(RESULTS, |kept| KeptResults::find(kept, request.key, request.epoch))
+            .map_err(refusal_for)?;
         kept.map_err(|_| Refusal::Behind)
     }
 
@@ -483,7 +473,7 @@ impl Partition {
         self.replica.ready()?;
         let replica = self.replica.clone();
         let sample = move || replica.read_latest(request.index.id, |snapshot| sampling::sample(snapshot, &request));
-        let (mut sample, end) = self.replica.host.blocking(sample).await?;
+        let (mut sample, end) = self.replica.host.blocking(sample).await.map_err(refusal_for)?;
         sample.fit_to(context.coordinator.roster().cluster_version);
         Ok((sample, end))
     }
@@ -500,10 +490,10 @@ impl Partition {
         let now = has_deletes.then(|| self.replica.store.applied().1);
         let fetch = move || documents::fetch(&snapshot, &request.wanted, &request.filter, now);
         if !epochal_platform::paging::are_misses_common() {
-            return Ok(self.replica.store.read(fetch)?);
+            return self.replica.store.read(fetch).map_err(refusal_for);
         }
         let store = self.replica.store.clone();
-        Ok(Box::pin(epochal_platform::paging::waiting_for_pages(move || store.read(fetch))).await?)
+        Box::pin(epochal_platform::paging::waiting_for_pages(move || store.read(fetch))).await.map_err(refusal_for)
     }
 
     pub async fn list_old(
@@ -514,7 +504,9 @@ impl Partition {
         let host = &self.replica.host;
         let max_bytes = host.limit(PAGE_BYTES);
         let store = self.replica.store.clone();
-        Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
+        host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes)))
+            .await
+            .map_err(refusal_for)
     }
 
     pub async fn measure_rows(
@@ -526,7 +518,7 @@ impl Partition {
         let store = self.replica.store.clone();
         let max_bytes = request.max_bytes.min(self.transfer_pace.lock().max_stride());
         let measure = move || store.read(|| transfer::measure(&snapshot, request.from, max_bytes));
-        let (until, bytes) = self.replica.host.blocking(measure).await?;
+        let (until, bytes) = self.replica.host.blocking(measure).await.map_err(refusal_for)?;
         let bytes = Since((context.coordinator.roster().cluster_version >= ClusterVersion::V8).then_some(bytes));
         Ok(Measurement { until, backlog: self.transfer_pace.lock().backlog(), bytes })
     }
@@ -534,7 +526,12 @@ impl Partition {
     pub async fn read_changes(self: &Arc<Self>, request: ReadChanges) -> Result<ChangeBlocks, Refusal> {
         let snapshot = self.snapshot(request.volume, request.epoch).await?;
         let store = self.replica.store.clone();
-        let found = self.replica.host.blocking(move || store.read(|| change_log::read(&snapshot, &request))).await?;
+        let found = self
+            .replica
+            .host
+            .blocking(move || store.read(|| change_log::read(&snapshot, &request)))
+            .await
+            .map_err(refusal_for)?;
         found.map_err(|_| Refusal::Behind)
     }
 
@@ -552,12 +549,12 @@ impl Partition {
             Some(written_by) => documents::scan_to_mirror(&snapshot, seqs, max_bytes, written_by, now),
             None => documents::scan(&snapshot, seqs, max_bytes),
         };
-        Ok(host.blocking(move || store.read(scan)).await?)
+        host.blocking(move || store.read(scan)).await.map_err(refusal_for)
     }
 }
 
 /// Gives each request its share of the epoch's budget, and sorts the writes by index.
-fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], patience: u64) -> (Budget, Writes<'a>) {
+pub(crate) fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], patience: u64) -> (Budget, Writes<'a>) {
     let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
     let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
     let items = sort_by_index(batches.iter().flat_map(|(_, requests)| requests), |grant| budget.admit(grant));

@@ -4,8 +4,8 @@
 //! waits for that. The allocator keeps the pages that are freed, so it is enough to have touched them.
 
 use crate::context::Context;
-use crate::decode;
-use crate::messages::{ItemRef, Slice};
+use epochal_routes::decode;
+use epochal_routes::messages::{ItemRef, Slice};
 use bytes::Bytes;
 use epochal_model::{NodeId, ReplicaSet};
 

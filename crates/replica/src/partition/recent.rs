@@ -3,9 +3,10 @@
 //! An epoch's feeds and slices are needed until the watermark has passed it. After that they only spare a replica that lags
 //! its peers' logs. So under a load, in which they would be a third of the node's memory, they are *shed* early.
 
-use crate::messages::{GroupChanges, ItemResult, Parcel};
+use crate::messages::{GroupChanges, Parcel};
 use epochal_coordinator::{MAX_EPOCHS_UNDER_WAY, ProposalId};
 use epochal_model::{Epoch, EpochHead, GroupId, PartitionId, Partitioning};
+use epochal_routes::messages::ItemResult;
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 

@@ -6,11 +6,11 @@ use super::transfer;
 use crate::context::Context;
 use crate::keeper::Upstream;
 use crate::messages::{Parcel, ReadSlice};
-use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::{Fingerprints, ProposalId, Sealed};
 use epochal_model::{Epoch, ReplicaSet};
+use epochal_routes::{decode, encode};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -22,7 +22,8 @@ const PEER_PATIENCE: Duration = Duration::from_millis(10);
 
 /// One epoch, as a partition logs it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Record<B> {
+pub struct Record<B> {
+    /// What the coordinator decided.
     pub sealed: Sealed,
     /// One for each of the epoch's batches that touch this partition.
     pub slices: Vec<B>,
@@ -31,12 +32,12 @@ pub(super) struct Record<B> {
 }
 
 /// The cluster that a record names, if any.
-pub(crate) fn cluster_of(record: &[u8]) -> Option<u64> {
+pub fn cluster_of(record: &[u8]) -> Option<u64> {
     decode::<Record<&[u8]>>(record).ok()?.sealed.cluster.0
 }
 
 /// Those of a record's epoch, which are read without the rest.
-pub(crate) fn fingerprints_of(record: &[u8]) -> Fingerprints {
+pub fn fingerprints_of(record: &[u8]) -> Fingerprints {
     decode::<Since<7, Fingerprints>>(record).unwrap_or_default().0
 }
 

@@ -1,9 +1,9 @@
 //! Tells which terms are being written, by reading the newest documents again. Applying an epoch pays nothing for it.
 
-use crate::messages::SampleWrites;
 use crate::partition::documents::written_source;
 use epochal_heat::{Counter, Sample};
 use epochal_model::Seq;
+use epochal_routes::messages::SampleWrites;
 use epochal_source::Analysis;
 use epochal_store::Snapshot;
 

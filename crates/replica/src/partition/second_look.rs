@@ -7,10 +7,10 @@
 
 use super::records::Record;
 use super::{Editor, Partition, transfer};
-use crate::decode;
-use crate::messages::Refusal;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId};
+use epochal_routes::decode;
+use epochal_routes::messages::Refusal;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::{io, ops::Range, sync::Arc};

@@ -4,15 +4,15 @@
 //! of that epoch, or if it is never sealed, until its deadline.
 
 use crate::jobs::Jobs;
-use crate::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
 use crate::partition::footprint::Room;
 use crate::partition::throttle::WriteThrottle;
-use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
 use epochal_events::{Event, emit};
 use epochal_model::LogTime;
 use epochal_platform::{Dir, Host, Wal, copying, is_damage};
+use epochal_routes::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
+use epochal_routes::{decode, encode};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

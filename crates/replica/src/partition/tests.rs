@@ -1,7 +1,6 @@
 //! A replica that has got something else out of an epoch than its peers.
 
 use super::*;
-use crate::encode;
 use crate::home::{Home, Verdict};
 use crate::keeper::lineage::Lineage;
 use crate::messages::DigestReport;
@@ -10,6 +9,8 @@ use epochal_model::{
     Grouping, Index, Layout, LogTime, NodeId, ReplicaSet, Schema, SourceFilter, UnknownFields, cost::Grant,
 };
 use epochal_platform::sim::World;
+use epochal_routes::encode;
+use epochal_salvage::Survivor;
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 

@@ -12,9 +12,9 @@
 //! for [`costly`](super::costly) ones of any size. Costly writes are often all to one document, so on a small node their
 //! partition *borrows* some of the rate that the others leave.
 
-use crate::messages::LARGE_SLICE_BYTES;
 use epochal_coordinator::ProposalId;
 use epochal_platform::TokenBucket;
+use epochal_routes::messages::LARGE_SLICE_BYTES;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

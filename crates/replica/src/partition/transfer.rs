@@ -8,15 +8,15 @@
 
 use super::{change_log, documents, kept::KeptResults};
 use crate::context::Context;
-use crate::encode;
 use crate::messages::{Parcel, ReadParcels};
 use crate::replica::Replica;
-use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_coordinator::{RESULTS, Transfer};
 use epochal_events::{Event, emit};
 use epochal_model::{ColumnId, Epoch, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Seq, Slot};
 use epochal_platform::Host;
+use epochal_routes::Hedge;
+use epochal_routes::encode;
 use epochal_store::{ChangeWriter, Damage, Row, Snapshot};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -61,7 +61,7 @@ impl<B: AsRef<[u8]>> Parcel<B> {
         xxh3_64(self.entries.as_ref()) == self.checksum
     }
 
-    pub fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.entries.as_ref().len()
     }
 }

@@ -8,10 +8,10 @@
 //! it away is its passes. A shape is *cheap* if its own have taken a small part of what most of the work's do.
 
 use super::Class;
-use crate::messages::Origin;
 use crate::tuning::scheduler::{
     BAR_LASTS, CHEAP_PASSES_IN_A_USUAL_ONE, HALF_LIFE, HALF_LIVES_OF_A_PROOF, LIGHT_PARTS, NEGLIGIBLE_WORK,
 };
+use epochal_routes::messages::Origin;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 

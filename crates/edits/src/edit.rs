@@ -1,0 +1,452 @@
+//! What writes do to documents: each is checked against the old version, and yields a new one and changes to postings.
+//!
+//! All of this runs on every replica of a partition. It must give the same result on each, and must not fail on any
+//! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
+//! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
+
+use crate::budget::{Bill, Budget, ForOutgrown, Payer};
+use crate::change_log::{LoggedChange, Recorder};
+use crate::decision::{Effect, Rules, decide, mirrors, next_number, routing};
+use crate::documents::{KeptSeq, Stamp, Stored, Version, store};
+use crate::oversight::Oversight;
+use crate::panics::{guarded, read_guarded};
+use crate::prices::{self, GroupRows};
+use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
+use crate::{foresight, scripted};
+use bytes::Bytes;
+use epochal_compat::ClusterVersion;
+use epochal_events::{Event, emit};
+use epochal_indexer::{Indexers, Width};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
+use epochal_model::{
+    Action, Change, EpochHead, Error, ErrorKind, FieldKind, GroupId, Index, Schema, Seq, SourceFilter, Unmappable,
+    Written,
+};
+use epochal_platform::Host;
+use epochal_routes::messages::ItemRef;
+use epochal_source::{Analysis, Discovery, Projection};
+use epochal_store::{ChangeWriter, Snapshot};
+use hashbrown::{HashMap, HashSet};
+use std::borrow::Cow;
+
+/// A version whose rows cost more has a wide row, which a node holds once for all of its groups. One that catches up has
+/// several versions waiting for a flush in every group, and the smallest must bear that.
+const MAX_COST_OF_USUAL_ROWS: u64 = MAX_DOCUMENT_COST / 4;
+
+/// A smaller feed, as where groups are many, is sorted within the first level of cache, and its bytes are what it costs. A
+/// simulation shrinks this for all of its nodes alike.
+const MIN_STRIPED_MENTIONS: usize = 2048;
+
+/// A dry run numbers its versions from here, above any real seq.
+pub const DRY_RUN_SEQ: Seq = 1 << 48;
+
+/// How many documents are looked up together, so that their cache misses overlap.
+const LOOKUPS: usize = 64;
+/// A blob buffer that a larger document has stretched is given up.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+/// Applies writes. It keeps nothing from one call to the next but its buffers.
+#[derive(Default)]
+pub struct Editor<'o> {
+    old: Analysis,
+    new: Analysis,
+    blob: Vec<u8>,
+    pub(crate) oversight: Option<&'o mut dyn Oversight>,
+}
+
+/// What came of one epoch's writes to one index.
+#[derive(Default)]
+pub struct Edited {
+    /// By item, with its document's source if it asked for that.
+    pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
+    /// The changes to the partition's own store, chunk by chunk.
+    pub documents: Vec<Bytes>,
+    /// Likewise those to the index's change log, if it is followed.
+    pub change_log: Vec<Bytes>,
+    /// For each chunk, the changes for each group that has any, and then their wide rows.
+    pub feeds: Vec<(GroupId, Bytes)>,
+}
+
+/// One chunk's writes, so far.
+struct Edit<'a> {
+    index: &'a Index,
+    head: &'a EpochHead,
+    /// The new versions that may be needed again.
+    written: HashMap<&'a str, Version<'a>>,
+    /// Whether that of the present item is one of them.
+    is_needed_again: bool,
+    /// The documents that have to wait for a restore, by request. Its later writes to them fail alike, to keep their order.
+    held_back: HashMap<(Payer, &'a str), Error>,
+    next_seq: Seq,
+    budget: &'a mut Budget,
+    group_rows: GroupRows,
+    documents: ChangeWriter,
+    recorder: Option<Recorder>,
+    postings: Indexers,
+    /// What the present item has cost beyond the most that it had to pay beforehand.
+    surcharge: u64,
+}
+
+impl<'o> Editor<'o> {
+    /// One that a salvage can overrule.
+    pub fn overseen_by(oversight: &'o mut dyn Oversight) -> Editor<'o> {
+        Editor { oversight: Some(oversight), ..Editor::default() }
+    }
+
+    fn is_in_doubt(&self, item: &ItemRef) -> bool {
+        self.oversight.as_ref().is_some_and(|it| it.is_in_doubt(item))
+    }
+
+    /// Like [`Editor::edit`], for the writes of one [chunk](crate::chunks).
+    pub(crate) fn edit_chunk(
+        &mut self,
+        host: &Host,
+        (index, head): (&Index, &EpochHead),
+        before: &Snapshot,
+        next_seq: Seq,
+        items: &[(&ItemRef, Payer)],
+        budget: &mut Budget,
+    ) -> Edited {
+        let documents = ChangeWriter::with_capacity(items.len(), items.len());
+        let mut edit = Edit {
+            index,
+            head,
+            written: HashMap::new(),
+            is_needed_again: false,
+            held_back: HashMap::new(),
+            next_seq,
+            budget,
+            group_rows: GroupRows::new(index),
+            documents,
+            recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
+            postings: Indexers::with_capacity(index, head.cluster_version.0, items.len())
+                .sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
+            surcharge: 0,
+        };
+        let prepaid = items.iter().filter_map(|(item, _)| foresight::prepaid(item));
+        edit.group_rows.use_columns(prepaid.flat_map(|it| it.columns.iter().copied()));
+        let mut outcomes = Vec::with_capacity(items.len());
+        let mut is_written_again = written_again(items).into_iter();
+        for items in items.chunks(LOOKUPS) {
+            let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
+            let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(Stored::of)));
+            outcomes.extend(items.iter().zip(rows.iter().map(Option::as_ref)).map(|(&(item, payer), row)| {
+                edit.is_needed_again = is_written_again.next() == Some(true) || self.is_in_doubt(item);
+                let outcome = edit.apply_in_order(item, payer, row, self);
+                edit.tell_salvage(outcome.as_ref().map(|(written, _)| written.change), item, row, self);
+                outcome.map_err(|error| error.at(head.cluster_version.0))
+            }));
+        }
+        self.blob.clear();
+        self.blob.shrink_to(MAX_RETAINED_BYTES);
+        let change_log = Vec::from_iter(edit.recorder.and_then(Recorder::finish));
+        Edited { outcomes, change_log, documents: vec![edit.documents.finish()], feeds: edit.postings.finish() }
+    }
+}
+
+/// What an update's answer has of a source. From cluster version 9 the mapping's filter is applied here, since a retry may
+/// be given the result when the mapping is gone.
+fn as_shown(source: &[u8], schema: &Schema, rules: ClusterVersion, meter: &CostMeter) -> Result<Option<Bytes>, Error> {
+    meter.charge(prices::of_showing(source, schema, rules))?;
+    match if rules >= ClusterVersion::V9 { &schema.options.0.source } else { &SourceFilter::All } {
+        SourceFilter::All => Ok(Some(Bytes::copy_from_slice(source))),
+        SourceFilter::Nothing => Ok(None),
+        filter => {
+            let mut shown = Vec::new();
+            Projection::new(filter).apply(source, &mut shown);
+            Ok(Some(shown.into()))
+        }
+    }
+}
+
+/// Does for removing a version, since numbers have no postings. To read tens of millions of them again would take seconds.
+#[cold]
+fn without_copies_of_numbers(schema: &Schema) -> Box<Schema> {
+    Box::new(schema.with_only(|id| {
+        let field = schema.field(id);
+        let may_have_terms = matches!(field.kind, FieldKind::Text | FieldKind::Keyword | FieldKind::Boolean);
+        may_have_terms || field.variety().is_some() || field.name == field.path
+    }))
+}
+
+/// For each write, whether a later one has the same id.
+fn written_again(items: &[(&ItemRef, Payer)]) -> Vec<bool> {
+    let mut later = HashSet::with_capacity(items.len());
+    let mut answers = Vec::from_iter(items.iter().rev().map(|(item, _)| !later.insert(item.id)));
+    answers.reverse();
+    answers
+}
+
+impl<'a> Edit<'a> {
+    /// Makes a write, unless an earlier one of its request and document is to be sent again. `row` is what the store had
+    /// for this id before the epoch.
+    fn apply_in_order(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        payer: Payer,
+        row: Option<&Stored>,
+        buffers: &mut Editor,
+    ) -> Result<(Written, Option<Bytes>), Error> {
+        if let Some(error) = self.held_back.get(&(payer, item.id)) {
+            return Err(error.clone());
+        }
+        self.pay_for(item, payer, row, buffers).inspect_err(|error| {
+            // The budget itself refuses all that follows an item for which it had no room, unless that is prepaid.
+            let is_up_to_the_budget = error.kind == ErrorKind::NoRoom && foresight::prepaid(item).is_none();
+            if !is_up_to_the_budget && error.kind.at(self.head.cluster_version.0).is_temporary() {
+                self.held_back.insert((payer, item.id), error.clone());
+            }
+        })
+    }
+
+    /// Makes a write if its request can afford it.
+    fn pay_for(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        payer: Payer,
+        row: Option<&Stored>,
+        buffers: &mut Editor,
+    ) -> Result<(Written, Option<Bytes>), Error> {
+        let old_cost = match self.written.get(item.id) {
+            Some(old) => old.cost,
+            None => row.map_or(0, |row| row.cost),
+        };
+        let first_cost = cost_of_replacing(old_cost);
+        let prepaid = foresight::prepaid(item).map_or(0, foresight::with_margin);
+        let available = self.budget.available(payer, prepaid);
+        let for_outgrown = self.budget.for_outgrown(payer);
+        let old_size = size_if_outgrown(old_cost);
+        if self.budget.has_given_up() || first_cost > available || old_size.is_some() && for_outgrown.is_none() {
+            return Err(self.budget.refuse(payer, prepaid));
+        }
+        if item.action == Action::Reissue {
+            self.budget.admit_reissue(old_cost)?;
+        }
+        let meter = CostMeter::new(available - first_cost);
+        let known_keywords = self.postings.distinct_keywords();
+        let cost_of_texts = |postings: &Indexers| {
+            prices::COMPANION_BYTE * postings.companion_bytes() + prices::POSITION * postings.position_numbers()
+        };
+        let of_earlier_texts = cost_of_texts(&self.postings);
+        self.surcharge = old_size.unwrap_or(0) / 2;
+        let outcome = self.write(item, row, buffers, &meter, for_outgrown);
+        let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::NoRoom);
+        let outcome = if is_unpaid { Err(self.budget.refuse(payer, prepaid)) } else { outcome };
+        if self.surcharge > 0 {
+            // They are far larger than their sources suggest, and would be kept until the partition's next write.
+            (buffers.old, buffers.new) = Default::default();
+        }
+        // This is known too late to refuse the item, but is small, and counts against the request's later ones.
+        let of_texts = (cost_of_texts(&self.postings) - of_earlier_texts) as u64;
+        self.budget.pay(Bill {
+            payer,
+            prepaid,
+            // An analyzer that has failed may have looked whether there was room for terms that it never charged for.
+            needed: match &outcome {
+                Err(error) if error.kind == ErrorKind::BadDocument => available,
+                _ => first_cost + meter.spent(),
+            },
+            cost: first_cost + meter.spent() + of_texts + self.surcharge,
+            distinct_keywords: self.postings.distinct_keywords() - known_keywords,
+            columns: (self.head.cluster_version.0 >= ClusterVersion::V9)
+                .then(|| self.group_rows.columns(self.index.id)),
+        });
+        outcome
+    }
+
+    fn tell_salvage(
+        &self,
+        outcome: Result<Change, &Error>,
+        item: &ItemRef,
+        row: Option<&Stored>,
+        buffers: &mut Editor,
+    ) {
+        if let Some(oversight) = buffers.oversight.as_mut().filter(|it| it.is_in_doubt(item)) {
+            let stored = row.and_then(|row| row.version(self.head.time, &mut buffers.blob));
+            oversight.conclude(self.head.epoch, item, outcome, self.written.get(item.id).or(stored.as_ref()));
+        }
+    }
+
+    fn write(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        row: Option<&Stored>,
+        buffers: &mut Editor,
+        meter: &CostMeter,
+        for_outgrown: Option<ForOutgrown>,
+    ) -> Result<(Written, Option<Bytes>), Error> {
+        let id = item.id;
+        let schema = &self.index.schema;
+        let old = match self.written.get(id) {
+            Some(old) => Some(Version {
+                routing: old.routing.as_deref().map(Cow::Borrowed),
+                source: old.source.as_deref().map(Cow::Borrowed),
+                ..*old
+            }),
+            None => match row {
+                Some(row) => row.version(self.head.time, &mut buffers.blob),
+                None => buffers.oversight.as_ref().and_then(|it| it.rescued(item)),
+            },
+        };
+        buffers.oversight.iter_mut().try_for_each(|it| it.admit(self.head.epoch, item, old.as_ref()))?;
+        let filling = self.head.being_filled.0.get(&self.index.id);
+        let deletion = match &old {
+            Some(old) => old.source.is_none().then_some(old.stamp),
+            None => row.and_then(|row| row.kept_deletion(self.head.time)),
+        };
+        // A tombstone is an old version too, but not a live one.
+        let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
+        let extras = item.extras.as_deref();
+        let number =
+            next_number(id, old.as_ref().filter(|_| !mirrors(item)), extras.and_then(|extras| extras.version))?;
+        let number = buffers.oversight.as_ref().map_or(number, |it| it.number(item, number));
+        if let Some(Unmappable { seq, error }) = extras.and_then(|extras| extras.unmappable.0.as_ref())
+            && live.is_some_and(|(old, _)| old.stamp.seq == *seq)
+        {
+            return Err(error.clone());
+        }
+        let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
+            Some(source) => as_shown(source, schema, self.head.cluster_version.0, meter),
+            None => Ok(None),
+        };
+
+        let is_guarded = extras.is_some_and(|extras| extras.is_guarded.0);
+        // What the document becomes, if anything changes.
+        let effect = match item.action {
+            _ if !buffers.oversight.as_ref().is_some_and(|it| it.is_borne_out(item)) => {
+                let rules = Rules {
+                    version: self.head.cluster_version.0,
+                    copy_began: filling.and_then(|filling| filling.replaces_before),
+                    may_be_filled: filling.is_some(),
+                    run: &|update, context| scripted::run(update, context, is_guarded, self.index, self.head, meter),
+                };
+                guarded(|| decide(item, old.as_ref(), deletion, rules, meter))?
+            }
+            Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
+            _ => Effect::Delete,
+        };
+        let source = match effect {
+            Effect::Store(source) => Some(source),
+            Effect::Delete => None,
+            Effect::Leave(written) => {
+                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))?));
+            }
+        };
+        // Its gateway refuses unknown fields, but a restore may have brought the document only after that had looked.
+        let is_patched = live.is_some() && matches!(item.action, Action::Update(_));
+        if let Some(merged) = source.as_deref().filter(|_| is_patched && filling.is_some_and(|it| it.suspends_rules)) {
+            let leave = |_| meter.charge(prices::KEYS_AT_A_GLANCE * (schema.fields.len() + schema.objects.len()));
+            let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
+            guarded(|| discovery.read_with_leave(merged, &leave, |_, _| Ok(())))?;
+        }
+        if let Some(source) = source.as_deref().filter(|_| is_guarded && !matches!(item.action, Action::Script(_))) {
+            guarded(|| foresight::guard(id, source, self.index, self.head, meter))?;
+        }
+        let shown = show(source.as_deref())?;
+
+        // Postings are removed by making them again, so fields that were mapped since must stay out of it.
+        let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
+        let seq = self.next_seq;
+        // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
+        let (stamp, routing, (cost, cost_of_rows)) = match (live.filter(|_| item.action == Action::Reissue), &source) {
+            (Some((old, source)), _) => {
+                meter.charge(old.cost.min(MAX_DOCUMENT_COST) as usize)?;
+                self.surcharge += size_if_outgrown(old.cost).unwrap_or(0);
+                read_guarded(&mut buffers.new, |it| it.read_again(schema, extent(old), source, None))?;
+                let quote = self.group_rows.quote(&buffers.new);
+                meter.charge(quote.places)?;
+                self.group_rows.add(&buffers.new, &quote);
+                if seq < DRY_RUN_SEQ {
+                    emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
+                }
+                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), (old.cost, quote.values))
+            }
+            (None, source) => {
+                let precedent = match extras.and_then(|extras| extras.provenance.0.as_ref()) {
+                    _ if self.head.cluster_version.0 < ClusterVersion::V7 => None,
+                    Some(provenance) => Some(Precedent::Provenance(provenance)),
+                    None => live.map(|(old, source)| Precedent::Version(old, source)),
+                };
+                let mut pricing = Pricing {
+                    rules: self.head.cluster_version.0,
+                    schema,
+                    group_rows: &mut self.group_rows,
+                    surcharge: &mut self.surcharge,
+                    for_outgrown,
+                };
+                let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
+                let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
+                // Any routing reaches a document that has none. A patch must not hide it from those who give none.
+                let stays_unrouted = item.action.is_update()
+                    && live.is_some_and(|(old, _)| old.routing.is_none())
+                    && self.head.cluster_version.0 >= ClusterVersion::V7;
+                let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
+                let original = extras.and_then(|extras| extras.original.0).filter(|_| source.is_some());
+                let (seq, original_epoch) = (original.map_or(seq, |it| it.seq), original.map(|it| it.epoch));
+                (Stamp { number, seq, epoch: self.head.epoch, original_epoch }, routing, costs)
+            }
+        };
+
+        let is_wide = cost_of_rows as u64 > MAX_COST_OF_USUAL_ROWS && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let width = if is_wide { Width::Wide } else { Width::Usual };
+
+        let keeps_seq = item.action == Action::Reissue && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let original = extras.and_then(|extras| extras.original.0);
+        let original_seq = original.filter(|_| self.head.cluster_version.0 >= ClusterVersion::V9).map(|it| it.seq);
+        let kept_seq = match live.filter(|_| keeps_seq) {
+            Some((old, _)) => Some(KeptSeq::Reissued(old.kept_seq.map_or(old.seq, KeptSeq::seq))),
+            // Searches take a row's own seq for an upper bound of this.
+            None => original_seq.filter(|&original| source.is_some() && original <= seq).map(KeptSeq::Mirrored),
+        };
+
+        // It has been paid for, so from here on things change: first the postings, and then the row.
+        let is_cut_down = self.head.cluster_version.0 >= ClusterVersion::V9
+            && live.is_some_and(|(old, _)| size_if_outgrown(old.cost).is_some())
+            && size_if_outgrown(cost).is_none();
+        let lighter = is_cut_down.then(|| without_copies_of_numbers(schema));
+        let of_old = lighter.as_deref().unwrap_or(schema);
+        let change = match (live, &source) {
+            (None, Some(_)) => {
+                self.postings.add(seq, id, &buffers.new, width);
+                Change::Created
+            }
+            (Some((old, old_source)), Some(source)) => {
+                let next = (!is_cut_down).then_some((&source[..], &buffers.new));
+                read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, next))?;
+                self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
+                Change::Updated
+            }
+            (Some((old, old_source)), None) => {
+                read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, None))?;
+                self.postings.remove(old.seq, id, &buffers.old);
+                Change::Deleted
+            }
+            (None, None) => Change::NotFound,
+        };
+        if let Some(kept_seq) = kept_seq.filter(|_| source.is_some()) {
+            self.postings.keep_seq_no(kept_seq.seq());
+        }
+
+        if let Some(recorder) = &mut self.recorder
+            && (change != Change::NotFound || self.head.cluster_version.0 >= ClusterVersion::V9)
+            && item.action != Action::Reissue
+        {
+            let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());
+            let (routing, source, old_source) =
+                (routing.as_deref().or(old_routing), source.as_deref(), live.map(|it| it.1));
+            recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
+        }
+        if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq))
+            && !buffers.oversight.as_mut().is_some_and(|it| it.replaces_rescued(item))
+        {
+            self.documents.kill(seq);
+        }
+        let version = Version { seq, kept_seq, stamp, cost, routing, source };
+        store(&mut self.documents, id, &version, self.head, schema, filling.is_some());
+        if self.is_needed_again {
+            self.written.insert(id, version);
+        }
+        self.next_seq += 1;
+        Ok((stamp.written(change), shown))
+    }
+}
