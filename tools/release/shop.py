@@ -46,6 +46,15 @@ def analysis(version):
         "starts": {"char_filter": ["html_strip", "signs"], "tokenizer": "standard", "filter": ["lowercase", "starts"]},
         "pairs": {"tokenizer": "standard", "filter": ["lowercase", "shingle"]},
     }
+    if version >= 9:
+        filters |= {
+            "lax": {"type": "synonym", "lenient": True, "synonyms": ["oak, wood of"]},
+            "long": {"type": "synonym", "synonyms": ["tv, flat screen", "table lamp, light"]},
+        }
+        analyzers |= {
+            "lax": {"tokenizer": "standard", "filter": ["lowercase", "dull", "lax"]},
+            "long": {"tokenizer": "standard", "filter": ["lowercase", "long"]},
+        }
     return {
         "filter": filters,
         "analyzer": analyzers,
@@ -99,6 +108,12 @@ def definition(version):
             "year": {"type": "integer", "ignore_malformed": True},
         }
         settings |= {"similarity": {"flat": {"type": "BM25", "b": 0.2}}, "changes": "both"}
+    if version >= 9:
+        fields["title"]["fields"] |= {"lax": text("lax"), "once": {"type": "text", "index_options": "docs"}}
+        fields["story"]["fields"] = {"starts": {"type": "text", "index_prefixes": {}}}
+        fields["title"]["copy_to"] = ["everything", "typed"]
+        fields["typed"] = {"type": "search_as_you_type", "analyzer": "long"}
+        settings["gc_deletes"] = "2h"
     return {"settings": settings, "mappings": mappings, "aliases": {"current": {"is_write_index": True}}}
 
 
@@ -203,6 +218,8 @@ def searches(version):
             {"script_score": {"query": {"match": {"title": "oak"}}, "script": {"id": "by-rank"}}},
         ]
         others += [{"_source": False, "suggest": {"it": {"prefix": "oak", "completion": {"field": "offer", "contexts": {"room": "hall"}}}}}]
+    if version >= 9:
+        queries += [{"match": {"title.once": "oak table"}}, {"prefix": {"story.starts": "ta"}}]
     return [
         *map(ranked, queries),
         *({"query": {"exists": {"field": it}}, "sort": [{it: "desc"}, "number"], "size": 200, "_source": False} for it in sorts),
@@ -213,5 +230,6 @@ def searches(version):
 
 
 def delicate_fields(version):
-    """The fields of `shop` whose analyzers cut SKUs in ways that a later version may correct."""
-    return ["sku.parts", "sku.graph", "sku.cut", "sku.replaced"] if version >= 6 else []
+    """The fields of `shop` whose analyzers cut their texts in ways that a later version may correct, with those texts."""
+    fields = dict.fromkeys(["sku.parts", "sku.graph", "sku.cut", "sku.replaced"] * (version >= 6), SKUS)
+    return fields | dict.fromkeys(["title.lax", "typed._2gram"] * (version >= 9), TITLES)
