@@ -1,0 +1,1 @@
+"""What `testing/all` and `testing/reproducers/run` share."""
