@@ -166,8 +166,9 @@ def scripts(version):
 
 
 def scripted_updates(version):
-    """The last comes to something else from version 9 on, so a replay shows whether it keeps to its epoch's rules."""
-    scripts = [{"id": "dearer", "params": {"by": 2}}, "ctx._source.tags += 'sale'"]
+    """Only version 8 takes `+=` on a list, so a replay shows whether it keeps to its epoch's rules."""
+    append = "ctx._source.tags += 'sale'" if version == 8 else "ctx._source.tags.add('sale')"
+    scripts = [{"id": "dearer", "params": {"by": 2}}, append]
     return [{"script": script} for script in scripts if version >= 8]
 
 
