@@ -1,6 +1,6 @@
 # E2: the known limits, and how each was settled
 
-Each entry of ["Known limits"](../../docs/guarantees.md#known-limits) was held against the README, the contract and [the list of promises](../../testing/promises/PROMISES.md), whose numbers these are.
+Each entry of ["Known limits"](../../docs/limits.md#limits-of-the-design) was held against the README, the contract and [the list of promises](../../testing/promises/PROMISES.md), whose numbers these are.
 
 | The limit | Promises | Settled as | Why, or where |
 | --- | --- | --- | --- |

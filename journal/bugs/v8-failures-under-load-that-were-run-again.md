@@ -62,7 +62,7 @@ In `replica_rebuilt_at_the_peak_never_catches_up.py`, each node has one core, an
 
 [The run that failed](../storage/when-memory-is-short.md#when-it-is-far-short) gave three nodes budgets of 12 GB where there were 4.6, which explains the kernel's kill.
 Now three nodes had 200,000 listings, and half of their segments' pages were pushed out each second, so that 36% stayed mapped. Another cluster shared their cores.
-Of 200 searches a second, 0.4% got a 429, and their p99 was 1.3 s. No edit failed, no node ended, and all 300 answers that were compared were exact. The slowness is a [known issue](../../docs/known-issues.md).
+Of 200 searches a second, 0.4% got a 429, and their p99 was 1.3 s. No edit failed, no node ended, and all 300 answers that were compared were exact. The slowness is a [known issue](../../docs/open-bugs.md).
 `evicted_segments_hold_up_searches.py` shows it: 96 of 1,500 searches missed their 50 ms, and none in its control. No cure was tried beyond those of the first run, since it would be work on speed.
 
 ## Streams of bulks

@@ -25,7 +25,7 @@ The figures are CPU for a request at a million products, in ms, with the same re
 | Positions beside the postings of common words, in memory | It is the only way to match Lucene on "of the", but takes some 140 MB for a million products. On disk it would be a new format. |
 | A `_forcemerge` that merges | OpenSearch is measured with one segment, and each group has five. Typos and prefixes would gain, but a shop that is edited never has one segment. |
 | Cells of points as terms | It takes bytes in every index, and nearest-first already had the best ratio but two. Bounds on blocks tell nothing, since a block's points are anywhere. |
-| A slower scrub | An idle server with 100,000 products takes 5% of a core, about half of it for the scrub, which is 5 to 10% of a cheap kind's figure. But its pace is [a promise](../../docs/guarantees.md#known-limits). |
+| A slower scrub | An idle server with 100,000 products takes 5% of a core, about half of it for the scrub, which is 5 to 10% of a cheap kind's figure. But its pace is [a promise](../../docs/limits.md#limits-of-the-design). |
 | A deep page as a short read | It runs off the workers, which costs a quarter of its CPU. That guards other searches. |
 | Cheaper bulks | The profile has no peak: zeroing pages leads, with 12%. |
 

@@ -104,7 +104,7 @@ and `--without-seed` cannot be passed, though the manual needs them. Keys expire
 ## E. Admitted or suspected, and not reproduced
 
 Each needs a reproducer and a fix, or evidence that it is no bug. Up to 34 they have been settled since, and each says how.
-Some have left [open bugs](../../docs/known-issues.md).
+Some have left [open bugs](../../docs/open-bugs.md).
 
 1. On 1,000 nodes the referee's verdict was `broken`, for 14 bulks found in part. Only one was looked up (`journal/scale/many-small-nodes.md`). **Settled:** [the referee was wrong](../../journal/bugs/e1-the-referee-read-a-bulk-at-two-epochs.md).
 2. A replica that has derived a wrong document may answer with it until it hears a peer's digest. [Settled](../../journal/bugs/e2-a-replica-served-what-it-alone-had-derived.md), with 28.
