@@ -129,7 +129,7 @@ pub async fn list(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
     let describe = |&PinInfo { pin, keep_alive, opened, .. }: &PinInfo| {
         let keep_alive_ms = keep_alive.as_millis() as u64;
-        // Java's high-level client needs one, and a gateway of the last release kept none.
+        // Java's high-level client needs one.
         let creation_time = opened.0.map_or(0, |time| time.0);
         json!({"pit_id": encode(pin), "creation_time": creation_time, "keep_alive": keep_alive_ms, "epoch": pin.epoch})
     };

@@ -8,7 +8,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_gateway::{Bookmark, Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
-use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
+use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use serde::{Serialize, de::DeserializeOwned};
@@ -88,11 +88,6 @@ impl<'a> Request<'a> {
     /// Whether `epochal restore` sent it.
     pub fn is_restoring(&self) -> bool {
         self.headers.get("epochal-restoring").is_some_and(|it| it == "true")
-    }
-
-    /// The rules for the analyzers that this request defines.
-    pub async fn analysis_rules(&self) -> Result<AnalysisRules> {
-        Ok(self.gateway.analysis_rules(self.deadline.left()).await?)
     }
 
     /// For a change to the catalog. `epochal restore` asks not to be held to the limits on all indexes together.

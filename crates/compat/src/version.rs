@@ -49,9 +49,7 @@ pub struct Supported {
 
 impl Supported {
     /// Those of this build.
-    pub const BUILD: Supported = Supported { oldest: ClusterVersion::V7, newest: ClusterVersion::NEWEST };
-    /// What a node registers with while it raises a cluster that is too old to be served.
-    pub const WHILE_RAISING: Supported = Supported { oldest: ClusterVersion::V6, newest: ClusterVersion::V7 };
+    pub const BUILD: Supported = Supported { oldest: ClusterVersion::V9, newest: ClusterVersion::NEWEST };
 
     /// Whether there is a version that both have.
     pub fn overlaps(self, other: Supported) -> bool {
@@ -62,17 +60,15 @@ impl Supported {
     pub fn check(self, what: &str, version: ClusterVersion) -> Result<(), String> {
         let cure = if version > self.newest {
             "is too old: run a newer one, since there is no way back once an upgrade is finished"
+        } else if (ClusterVersion::V6..self.oldest).contains(&version) {
+            "is too new: start release 0.9 on every node, and run `epochal nodes finish-upgrade` with that. \
+             See docs/upgrading.md"
         } else if version < self.oldest {
             "is too new: run `epochal migrate OLD_DIRECTORY NEW_DIRECTORY --with OLD_PROGRAM`"
         } else {
             return Ok(());
         };
         Err(format!("{what} is at cluster version {version}, and this node's build, which supports {self}, {cure}"))
-    }
-
-    /// Like [`Supported::check`], for a data directory. That may be of a cluster which has yet to be raised.
-    pub fn check_directory(self, version: ClusterVersion) -> Result<(), String> {
-        if version == Supported::WHILE_RAISING.oldest { Ok(()) } else { self.check("the data directory", version) }
     }
 
     /// Like [`Supported::check`], for what is in a log. That may go back beyond the oldest version at which a node can join.

@@ -120,7 +120,7 @@ impl Failure {
         Failure { index: Some(index.to_owned()), ..self }
     }
 
-    /// Says whether its index is given an `index_uuid`. Gateways from before cluster version 9 give none, and all copies
+    /// Says whether its index is given an `index_uuid`. Some gateways give none, and all copies
     /// of a request with an `Idempotency-Key` must get the same answer.
     pub fn with_uuid(self, has_uuid: bool) -> Failure {
         Failure { has_uuid, ..self }

@@ -58,11 +58,6 @@ impl<'a> Meter<'a> {
         self.now.map_or_else(|| Timestamp::now().as_millisecond(), |now| now.0)
     }
 
-    /// At an earlier epoch, a search must give the answer that an older gateway gives, even if that is not OpenSearch's.
-    pub fn is_at_version_9(self) -> bool {
-        self.cluster_version >= ClusterVersion::V9
-    }
-
     /// Asks leave to go on, and to take so many more bytes.
     pub fn spend(self, bytes: usize) -> Result<()> {
         self.check_time()?;

@@ -3,7 +3,6 @@
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
-use epochal_compat::ClusterVersion;
 use epochal_json::Raw;
 use epochal_model::{Error, ErrorKind, OnFailure, Schema, ScriptResult, ScriptUse, SearchScript, WallTime};
 use epochal_script::Runner;
@@ -110,9 +109,6 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
 
 /// One that the engine is to run.
 pub fn for_engine(script: Json, result: ScriptResult, schema: &Schema, meter: Meter) -> Result<Arc<ScriptUse>> {
-    if meter.cluster_version < ClusterVersion::V8 {
-        return Err(Failure::illegal("a [script] needs cluster version 8; finish the upgrade first"));
-    }
     let variables = if result == ScriptResult::Match { &["doc"][..] } else { &["doc", "_score"] };
     let script = of_search(script, variables, schema, meter)?;
     if script.reads_documents && matches!(result, ScriptResult::Match | ScriptResult::Score) {

@@ -11,7 +11,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::render::{Quoted, emit, separated};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{
     Field, FieldKind, Hit, NestedId, NestedLevel, ObjectSort, Query, Reduction, Schema, ScriptResult, Search, SortBy,
     SortKey, SortMode, Value, Variety, number,
@@ -162,19 +162,6 @@ impl Order {
         search.after.iter_mut().for_each(|values| values.resize(search.sort.len(), None));
     }
 
-    /// How scores are tracked before cluster version 9: as the first key after the client's.
-    pub fn break_ties_by_score(&mut self, search: &mut Search) {
-        if self.equal_score.is_some() || self.place_of_score().is_some() {
-            return;
-        }
-        self.hidden = Some(BEST_FIRST);
-        search.sort = self.keys();
-        if let Some(values) = &mut search.after {
-            values.truncate(search.sort.len() - 1);
-            values.push(None);
-        }
-    }
-
     /// Whether `search_after` has a score among its values.
     pub fn pages_by_score(&self) -> bool {
         self.levels.iter().any(|level| matches!(level.key, Some(SortKey { by: SortBy::Score, .. })))
@@ -260,7 +247,7 @@ impl Level {
             "_score" => (Some(SortBy::Score), FieldKind::Float),
             "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
             // Groups do not know ids, so this is sorted as a script that reads them is.
-            "_id" if within.is_none() && meter.cluster_version >= ClusterVersion::V8 => {
+            "_id" if within.is_none() => {
                 options.set("order", if descending { "desc" } else { "asc" }.into());
                 options.set("type", "string".into());
                 options.set("script", "doc['_id'].value".into());
@@ -335,8 +322,7 @@ impl Level {
         options.finish()?;
         let stand_in = stand_in(kind, descending == missing_first);
         let key = by.map(|by| {
-            let ties =
-                matches!(by, SortBy::Field(..) | SortBy::Objects(_)) && meter.cluster_version >= ClusterVersion::V7;
+            let ties = matches!(by, SortBy::Field(..) | SortBy::Objects(_));
             SortKey { by, descending, missing_first, stand_in: Since(stand_in.filter(|_| ties)) }
         });
         let date_format = schema.find(name).and_then(|(_, field)| field.date_format()).map(String::from);

@@ -4,7 +4,6 @@ use crate::cluster::{Cluster, Process};
 use crate::security::Credentials;
 use crate::status::Status;
 use anyhow::{Context, Result, anyhow, ensure};
-use epochal_compat::ClusterVersion;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -233,9 +232,9 @@ impl Gateways {
             "the gateway has not reached the coordinator since it started. Nothing was changed: see `epochal status`",
         )?;
         ensure!(
-            cluster_version >= ClusterVersion::V8,
-            "the cluster is at version {cluster_version}, and this command needs version 8. \
-             Nothing was changed: finish its upgrade, or use its own release's command"
+            cluster_version >= epochal_compat::Supported::BUILD.oldest,
+            "the cluster is at version {cluster_version}, which is too old for this command. \
+             Nothing was changed: upgrade the cluster, or use its own release's command"
         );
         Ok(())
     }

@@ -40,8 +40,6 @@ pub struct Status {
     partitions: Partitions,
     #[serde(default)]
     groups: Groups,
-    #[serde(default)]
-    conversion: Conversion,
     pub policy: Policy,
     shards: Vec<Shard>,
     split_terms: Vec<SplitTerm>,
@@ -103,25 +101,6 @@ impl Groups {
                 (self.groupings.len() > 1).then(|| "the old groups are kept for older epochs and pins".into())
             }
         }
-    }
-}
-
-#[derive(Default, Deserialize)]
-struct Conversion {
-    indexes: Vec<Converting>,
-    obstacle: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct Converting {
-    index: String,
-    percent: u8,
-}
-
-impl Conversion {
-    fn lines(&self) -> impl Iterator<Item = [String; 1]> {
-        let indexes = self.indexes.iter().map(|Converting { index, percent }| format!("[{index}] is {percent}% done"));
-        indexes.chain(self.obstacle.iter().map(|obstacle| format!("this waits, since {obstacle}"))).map(|line| [line])
     }
 }
 
@@ -310,7 +289,6 @@ impl fmt::Display for Status {
         );
         table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
         table(f, ["UPGRADING"], self.upgrade().map(|step| [step]).into_iter().collect())?;
-        table(f, ["CONVERTING"], self.conversion.lines().collect())?;
         table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
         table(f, ["REPARTITIONING"], self.partitions.change().map(|change| [change]).into_iter().collect())?;
         table(f, ["REGROUPING"], self.groups.change().map(|change| [change]).into_iter().collect())?;

@@ -1,11 +1,10 @@
 //! The coordinator's record of jobs, for whoever runs them.
 
 use crate::admin::outcome_unknown;
-use crate::watermark::View;
 use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Intent, JobChange, JobId, JobInfo, JobRequest, JobState, JobStep, Outcome};
-use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey};
+use epochal_model::{Error, IdempotencyKey};
 use epochal_platform::Host;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout_at;
@@ -21,30 +20,11 @@ impl Gateway {
         self.0.is_at(version, deadline(timeout)).await
     }
 
-    /// Whether it had reached that by a confirmed epoch, as far as this gateway can learn in time.
-    pub async fn was_at(&self, version: ClusterVersion, epoch: Epoch, timeout: Duration) -> bool {
-        let shows = |view: View| view.catalog.cluster_version_at(epoch) >= version;
-        self.0.watermarks.last_view().is_some_and(shows)
-            || timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.is_ok_and(|view| view.is_ok_and(shows))
-    }
-
-    /// Refuses a feature until the cluster has version 8.
-    pub async fn require_version_8(&self, feature: &str, timeout: Duration) -> Result<(), Error> {
-        if self.is_at(ClusterVersion::V8, timeout).await? {
-            return Ok(());
-        }
-        let reason = format!("{feature} needs cluster version 8; finish the upgrade first");
-        Err(ErrorKind::IllegalArgument.because(reason))
-    }
-
-    /// Keeps a step's bookmark under a key, unless a copy of the request has come as far. Before cluster version 8 that
-    /// is all, and the request gets no record.
+    /// Keeps a step's bookmark under a key, unless a copy of the request has come as far.
     pub async fn keep_step(&self, step: JobStep, key: IdempotencyKey, timeout: Duration) -> Result<JobState, Error> {
         let due = self.due_of_step(step.bookmark.step, key, timeout);
         let offered = step.bookmark.clone();
-        let has_jobs = self.0.is_at(ClusterVersion::V8, deadline(timeout)).await?;
-        let intent = if has_jobs { Intent::KeepStep(step.into()) } else { Intent::Bookmark(step.bookmark) };
-        match self.0.decide_once(intent, Default::default(), &due).await? {
+        match self.0.decide_once(Intent::KeepStep(step.into()), Default::default(), &due).await? {
             Outcome::Job(state) => Ok(*state),
             Outcome::Bookmarked(kept) => {
                 let is_taken = (kept.step, &kept.state) == (offered.step, &offered.state);
@@ -54,7 +34,7 @@ impl Gateway {
         }
     }
 
-    /// Holds or cancels a job. The cluster must be at version 8.
+    /// Holds or cancels a job.
     pub async fn change_job(&self, id: JobId, change: JobChange, timeout: Duration) -> Result<JobState, Error> {
         match self.0.decide(Intent::ChangeJob(id, change), deadline(timeout)).await? {
             Outcome::Job(state) => Ok(*state),
@@ -62,7 +42,7 @@ impl Gateway {
         }
     }
 
-    /// Gives a job another rate, or none. The cluster must be at version 8.
+    /// Gives a job another rate, or none.
     pub async fn rethrottle(
         &self,
         id: JobId,
@@ -82,9 +62,6 @@ impl Gateway {
     pub async fn jobs(&self, only: Option<JobId>, timeout: Duration) -> Result<Vec<JobInfo>, Error> {
         let read = async {
             let view = self.0.watermarks.fresh().await?;
-            if self.0.coordinator.roster().cluster_version < ClusterVersion::V8 {
-                return Ok(Vec::new());
-            }
             Ok(self.0.coordinator.jobs(only, view.epoch).await)
         };
         timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?

@@ -10,7 +10,6 @@ mod admin;
 mod admission;
 mod heat;
 mod jobs;
-mod old_pins;
 mod patterns;
 mod punctual;
 mod read;
@@ -42,7 +41,6 @@ pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
-pub use slices::{OldSlices, Slicing};
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 pub use write::WAIT_OF_A_MIRROR;
@@ -190,16 +188,6 @@ impl Gateway {
 impl Shared {
     fn wall_time(&self) -> WallTime {
         WallTime(self.host.wall_clock().as_millis() as i64)
-    }
-
-    /// A new gateway may have a view before it has registered, and so learnt this.
-    async fn joined_cluster(&self) -> u64 {
-        loop {
-            match self.rpc.cluster() {
-                Some(cluster) => return cluster,
-                None => tokio::time::sleep(Duration::from_millis(10)).await,
-            }
-        }
     }
 
     /// Unique in the cluster, for all time.

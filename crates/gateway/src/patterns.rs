@@ -3,31 +3,19 @@
 //! The coordinator cannot build an automaton while it seals, so this is the gateways' work. Each lets one definition
 //! with patterns through at a time. Nodes keep twice the limit, for when several gateways do so at once.
 
-use crate::{Gateway, Shared, deadline, no_majority};
-use epochal_compat::ClusterVersion;
+use crate::{Gateway, Shared, no_majority};
 use epochal_coordinator::Catalog;
 use epochal_model::{AnalysisRules, Analyzers, Error, ErrorKind};
 use epochal_platform::off_the_workers;
 use epochal_source::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 use std::collections::BTreeSet;
-use std::time::Duration;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout_at};
 
 impl Gateway {
     /// The rules for analyzers that are defined now.
-    pub async fn analysis_rules(&self, timeout: Duration) -> Result<AnalysisRules, Error> {
-        if self.known_analysis_rules() < AnalysisRules::V8 {
-            // The upgrade may just have been finished through another gateway.
-            timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        }
-        Ok(self.known_analysis_rules())
-    }
-
-    /// The same without a majority, so they may lag just after an upgrade.
-    pub fn known_analysis_rules(&self) -> AnalysisRules {
-        let is_at_8 = self.0.coordinator.roster().cluster_version >= ClusterVersion::V8;
-        if is_at_8 { AnalysisRules::V8 } else { AnalysisRules::V7 }
+    pub fn analysis_rules(&self) -> AnalysisRules {
+        AnalysisRules::V8
     }
 }
 

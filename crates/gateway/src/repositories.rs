@@ -15,7 +15,6 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        self.require_version_8("[_snapshot]", timeout).await?;
         self.change(Intent::SetRepository(name, definition), key, timeout).await
     }
 

@@ -6,7 +6,7 @@ use crate::access::{Caller, KeyId, Keys, Right, key_in};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{segments, split_index};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Gateway;
@@ -151,13 +151,6 @@ pub async fn answer(request: Request<'_>, name: &str, of_file: Option<&Keys>) ->
             let application = others.get(name).map_or_else(|| format!("key-{name}"), |old| old.application.clone());
             let key = parse(&request, application)?;
             of_file.check_apart(&key)?;
-            let collides = |other: &Arc<ApiKey>| {
-                other.application != key.application && other.application_number() == key.application_number()
-            };
-            // From version 9, the coordinator gives it another number.
-            if !gateway.is_at(ClusterVersion::V9, deadline.left()).await? && others.values().any(collides) {
-                return Err(same_hash(&key));
-            }
             let (text, digest) = make_up(&request, name).await?;
             let (key, once) = (ApiKey { digest, ..key }, request.key_of_part(&hex::encode(digest))?);
             gateway.change_key(name.into(), Some(key), once, deadline.left()).await?;

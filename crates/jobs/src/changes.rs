@@ -53,7 +53,6 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.deadline.set(wait + TIME_TO_READ);
     let min_epoch = request.read_options(None)?.min_epoch;
     request.finish_without_body()?;
-    request.gateway.require_version_8("[_changes]", request.deadline.left()).await?;
     let not_joined = || ErrorKind::Unavailable.because("this gateway has yet to join its cluster");
     let cluster = request.gateway.cluster().ok_or_else(not_joined)?;
 

@@ -19,7 +19,7 @@ pub trait Job: Sized + Send + Sync + 'static {
     /// Whether a step that is taken again makes the very same batches, and so is given their results. If not, the runner
     /// first sees to it that no batch of an earlier try can still be applied.
     const REPLAYS: bool = false;
-    /// Whether it may run without a record, for as long as it is quick or the cluster is before version 8.
+    /// Whether it may run without a record, for as long as it is quick.
     const MAY_BE_UNRECORDED: bool = false;
     /// Its steps wait while its gateway turns such requests away.
     const GIVES_WAY_TO: Option<Work> = Some(Work::Write);
@@ -87,7 +87,7 @@ pub trait Job: Sized + Send + Sync + 'static {
     }
 }
 
-/// Where a job stands. Gateways of the last release read and write this too, for writes by a query.
+/// Where a job stands. Gateways of the last release read and write this too.
 #[derive(Serialize, Deserialize)]
 pub enum Stage<Cursor> {
     /// It has yet to [begin](Job::begin).

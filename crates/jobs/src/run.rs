@@ -5,8 +5,7 @@
 //! or its client does not wait, it gets a key and a record.
 //!
 //! With a key, the coordinator keeps a bookmark of the last step, and each batch has a key of its own. Whoever resumes the
-//! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone. Before cluster version 8
-//! there are bookmarks but no records, so only a copy of the request resumes it.
+//! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone.
 
 use crate::step::{News, PATIENCE};
 use crate::{Job, Stage, Step};

@@ -64,10 +64,6 @@ impl Jobs {
         let job = J::parse(context, &mut request)?;
         let key = request.key_of_whole()?;
         let must_be_recorded = !(waits && J::MAY_BE_UNRECORDED);
-        if must_be_recorded {
-            let feature = if J::MAY_BE_UNRECORDED { "[wait_for_completion=false]" } else { &job.description() };
-            request.gateway.require_version_8(feature, request.deadline.left()).await?;
-        }
 
         let Request { gateway, deadline, account, .. } = request;
         let description = job.description().chars().take(MAX_DESCRIPTION_CHARACTERS).collect();

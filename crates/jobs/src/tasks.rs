@@ -128,7 +128,6 @@ pub async fn rethrottle(mut request: Request<'_>, name: &str, kind: &str) -> Res
     let rate = take_rate(&mut request.params)?.ok_or_else(|| Failure::invalid("requests_per_second must be set"))?;
     let grouped = take_grouping(&mut request)?;
     request.finish_without_body()?;
-    // That there is such a job also shows that the cluster is at version 8.
     let job = look_up(&request, id_of(name)?, false).await?;
     // The kind of a switch begins with that of a plain reindex.
     if !request.is_admin && job.kind == <crate::live::LiveReindex as crate::Job>::KIND {

@@ -52,10 +52,6 @@ pub struct Status {
     pub regrouping: Vec<String>,
     /// What those wait for, if it is a disk.
     pub regrouping_obstacle: Option<String>,
-    /// The indexes whose [`Conversion`](crate::Conversion) has not ended, each with the percentage that is done.
-    pub converting: Vec<(String, u8)>,
-    /// What those are waiting for, if it is a node.
-    pub conversion_obstacle: Option<String>,
     /// When and how fast replicas are moved.
     pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.

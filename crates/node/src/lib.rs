@@ -5,7 +5,6 @@
 //! incarnation ends when the disk fails, and the next begins a moment later, so a node recovers by itself once there is
 //! room. Before it comes to that, [`space`] has the cluster refuse writes.
 
-mod raise;
 mod space;
 
 use epochal_compat::{ClusterVersion, Since};
@@ -138,7 +137,7 @@ impl Node {
                 may_found: found.is_some(),
                 absent,
                 is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
-                takes_back: takes_back && identity.as_ref().is_some_and(|it| it.version >= ClusterVersion::V9),
+                takes_back: takes_back && identity.is_some(),
                 vacate_after: epochal_coordinator::VACATE_AFTER,
             };
             Coordinator::start(host, &rpc, seat, &seeds)
@@ -203,7 +202,7 @@ impl Node {
             damage_found: self.host.damage_found(),
             copied: self.replicas.copied(),
             disk: *self.disk.lock(),
-            short_of_memory: Since(is_memory_short() && self.client.roster().cluster_version >= ClusterVersion::V8),
+            short_of_memory: Since(is_memory_short()),
         }
     }
 
@@ -219,11 +218,11 @@ impl Node {
         let mut watching_space = None;
         let reason = loop {
             let new = !has_identity;
-            let register = |versions| self.client.register(&self.member, seat, new, takes_back, founding, versions);
-            let joined = match self.join(register).await {
-                Ok(joined) => joined,
-                Err(reason) => break reason,
-            };
+            let joined =
+                match self.client.register(&self.member, seat, new, takes_back, founding, self.host.versions()).await {
+                    Ok(joined) => joined,
+                    Err(reason) => break reason,
+                };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             takes_back = false;
@@ -437,7 +436,7 @@ async fn load_identities(host: &Host) -> io::Result<[Option<Identity>; 2]> {
 async fn load_identity(host: &Host, file: &'static str) -> io::Result<Option<Identity>> {
     let dir = host.dir();
     match host.blocking(move || dir.load::<Identity>(file)).await {
-        Ok(Some(identity)) => match host.versions().check_directory(identity.version) {
+        Ok(Some(identity)) => match host.versions().check("the data directory", identity.version) {
             Ok(()) => Ok(Some(identity)),
             Err(problem) => Err(io::Error::new(io::ErrorKind::Unsupported, problem)),
         },

@@ -76,10 +76,6 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
             "regrouping": status.regrouping,
             "obstacle": status.regrouping_obstacle,
         },
-        "conversion": {
-            "indexes": Json::from_iter(status.converting.iter().map(|(index, percent)| json!({"index": index, "percent": percent}))),
-            "obstacle": status.conversion_obstacle,
-        },
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
         "split_terms": status.split_terms.iter().map(describe_split).collect::<Json>(),
     }));

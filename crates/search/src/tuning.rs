@@ -5,12 +5,6 @@
 
 /// What the planner takes each way of searching to cost, in units of another.
 pub mod plan {
-    /// A round of probes costs about as much as scanning so many short lists, once it has enough candidates to count
-    /// by.
-    pub const SHORT_LISTS_PER_ROUND: u64 = 32;
-    /// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out
-    /// most.
-    pub const POSTINGS_PER_CANDIDATE: u64 = 8;
     /// How many times as long a list with signatures may be, and still be the cheaper driver.
     pub const UNSIGNED_HANDICAP: u64 = 4;
     pub const SCORED_UNSIGNED_HANDICAP: u64 = 16;

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{Selection, count_documents};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_gateway::{Pin, PinUse, ReadOptions, Reader, Work};
@@ -149,7 +148,6 @@ impl Job for Create {
         // A cluster that is started from images of its disks learns only by its next save whether a stream is still its own.
         tasks.retain(|_, task| self.is_automatic || continuous::has_saved_since(task, self.settings.started));
         let streams = continuous::running_streams(&tasks);
-        let is_anchored = gateway.is_at(ClusterVersion::V9, step.time_left()).await?;
         let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
         step.note_pin(pin);
         let (started, this, copies) = (store.now(), &*self, gateway.copies());
@@ -167,10 +165,9 @@ impl Job for Create {
             has_global_state: self.has_global_state,
             is_base: self.indexes.is_none(),
             metadata: self.metadata.clone(),
-            is_anchored,
+            is_anchored: true,
             is_clients: !self.is_automatic,
-            // Until then, a gateway that runs a continuous backup may not tell its stream.
-            streams: is_anchored.then_some(streams),
+            streams: Some(streams),
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;

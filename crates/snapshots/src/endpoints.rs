@@ -114,7 +114,6 @@ impl Snapshots {
         body.read("verify", epochal_dsl::json::flag)?;
         let mut repository = Repository::parse(name, body)?;
         let (Request { gateway, deadline, .. }, key) = (&request, request.key_of_whole()?);
-        gateway.require_version_8("[_snapshot]", deadline.left()).await?;
         let old = Repository::all(gateway, deadline.left()).await?;
         let old = old.into_iter().find(|it| it.name == name && it.place == repository.place);
         repository.identity = match self.check(&request, &repository, old.as_ref()).await {

@@ -89,7 +89,7 @@ pub struct Manifest {
     /// Of the documents' objects that it names, and of those that it has added.
     pub bytes: u64,
     pub added_bytes: u64,
-    /// Manifests from before cluster version 9 may lack it.
+    /// Manifests of earlier releases may lack it.
     #[serde(default)]
     pub sources: Option<Sources>,
 }
@@ -203,7 +203,7 @@ pub struct Segment {
     pub definitions: Object,
     /// In order, for each index.
     pub changes: Vec<Changes>,
-    /// Segments from before cluster version 9 may lack it.
+    /// Segments of earlier releases may lack it.
     #[serde(default)]
     pub interior: Option<Interior>,
 }

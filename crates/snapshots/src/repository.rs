@@ -31,7 +31,7 @@ pub struct Repository {
     pub run: u64,
     /// As it was given, with its settings as text.
     pub shown: Json,
-    /// That of the store which was there when it was registered. Definitions from before cluster version 9 may lack it.
+    /// That of the store which was there when it was registered. Definitions of earlier releases may lack it.
     #[serde(default)]
     pub identity: Option<u64>,
 }

@@ -1,7 +1,7 @@
 //! Which snapshots a repository has, and how one comes to be there and is deleted.
 //!
 //! Stores delete a file by its path alone, and a gateway may be paused between any two calls. So what a late call does to
-//! `snapshots/NAME.json` must not matter. From cluster version 9 on, a snapshot has two files with its UUID in their paths:
+//! `snapshots/NAME.json` must not matter. A snapshot has two files with its UUID in their paths:
 //!
 //! - Its *anchor* is written once, before any other gateway can run its job, and is the first file to be deleted. Without
 //!   it a manifest does not count, so a late write brings no snapshot back.

@@ -3,7 +3,6 @@
 use crate::format::*;
 use crate::history::Replacements;
 use crate::store::{Store, fault, sha256};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
 use epochal_jobs::Step;
@@ -69,7 +68,6 @@ struct Survey {
     /// See [`Interior::realiased`].
     realiased: BTreeSet<IndexId>,
     times: Option<Vec<(Epoch, LogTime)>>,
-    keeps_history: bool,
 }
 
 impl Survey {
@@ -106,7 +104,6 @@ impl Survey {
             replacements,
             realiased,
             times: history.times,
-            keeps_history: reader.cluster_version() >= ClusterVersion::V9,
         })
     }
 }
@@ -155,7 +152,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let is_long = time - since > TOLERANCE;
     let mut lacks_changes = survey.lacks_changes;
     if survey.replacements.is_none() {
-        lacks_changes |= survey.keeps_history && is_long;
+        lacks_changes |= is_long;
         for &index in &survey.unknown {
             lacks_changes = lacks_changes || Pages::new(step, index, after, epoch).next().await?.is_some();
         }

@@ -123,11 +123,11 @@ impl Score {
         Score::Listed(scores, highest)
     }
 
-    /// Scores are cut to their bound. Unless that `rounds_up`, as it does from cluster version 9, they may so lose a last bit.
-    pub fn nested(nested: Arc<Nested>, boost: f32, rounds_up: bool) -> Score {
+    /// Scores are cut to their bound, so that is rounded up.
+    pub fn nested(nested: Arc<Nested>, boost: f32) -> Score {
         let exact = times(highest_score(&nested), boost.into());
         let nearest = exact as f32;
-        let highest = if rounds_up && f64::from(nearest) < exact { nearest.next_up() } else { nearest };
+        let highest = if f64::from(nearest) < exact { nearest.next_up() } else { nearest };
         Score::Nested { nested, boost, highest }
     }
 

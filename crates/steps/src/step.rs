@@ -103,13 +103,13 @@ pub enum Request {
         seqs: Range<Seq>,
         max: u32,
     },
-    /// Whether the versions with this text have positions. From cluster version 8.
+    /// Whether the versions with this text have positions.
     HasPositions(FieldId),
-    /// Likewise.
+    /// The positions of some words.
     Positions(PositionsWanted),
-    /// Likewise. It may take [`Expansion::looks`] in all parts together.
+    /// It may take [`Expansion::looks`] in all parts together.
     Survey(Box<Expansion>),
-    /// Likewise. The scores of all live postings of some terms, but for those that have over `max`.
+    /// The scores of all live postings of some terms, but for those that have over `max`.
     ScoreAll {
         terms: Vec<(Term, Bm25)>,
         max: u32,

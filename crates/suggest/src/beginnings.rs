@@ -27,12 +27,10 @@ pub async fn beginnings(
     keys: Vec<String>,
     fuzzy: Option<Json>,
 ) -> Result<BTreeMap<String, u32>> {
-    let mut typos = fuzzy.map(Typos::parse).transpose()?;
-    typos.iter_mut().for_each(|typos| typos.counts_characters |= !corpus.meter.is_at_version_9());
+    let typos = fuzzy.map(Typos::parse).transpose()?;
     // Where words run together, a gap means nothing. It is in the terms even so.
     let mapped = corpus.index.schema.field(field);
-    let ignores_gaps =
-        mapped.has(&FieldOption::NoSeparators) && !mapped.has(&FieldOption::NoGaps) && corpus.meter.is_at_version_9();
+    let ignores_gaps = mapped.has(&FieldOption::NoSeparators) && !mapped.has(&FieldOption::NoGaps);
     let bare = |key: &str| if ignores_gaps { key.replace(GAP, "") } else { key.to_owned() };
     let keys = BTreeSet::from_iter(keys.iter().map(|key| bare(key)).filter(|key| !key.is_empty()));
     let mut near = BTreeSet::new();
@@ -51,8 +49,6 @@ pub async fn beginnings(
             near.insert(word);
         }
     }
-    // Before version 9 typos are always counted in characters, and boosts in bytes.
-    typos.iter_mut().for_each(|typos| typos.counts_characters &= corpus.meter.is_at_version_9());
     let mut shortest = BTreeMap::<String, u32>::new();
     for word in near.into_iter().filter(|word| !word.starts_with('\0')) {
         if shortest.last_key_value().is_none_or(|(last, _)| !word.starts_with(last)) {

@@ -151,9 +151,8 @@ impl Suggester<'_> {
         let mut best: Vec<Found> = Vec::new();
         let mut seen = BTreeSet::<Seq>::new();
         let by_weight = SortKey::new(SortBy::Field(self.id, SortMode::Max), true);
-        let ties = if self.corpus.meter.is_at_version_9() { sort::LAST_WRITTEN_FIRST } else { sort::NEWEST_FIRST };
         for (boost, query) in self.lists() {
-            let (sort, size) = (vec![by_weight.clone(), ties.clone()], FIRST_PAGE.max(2 * self.size));
+            let (sort, size) = (vec![by_weight.clone(), sort::LAST_WRITTEN_FIRST], FIRST_PAGE.max(2 * self.size));
             let mut search =
                 Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() };
             loop {
@@ -198,11 +197,7 @@ impl Suggester<'_> {
         let schema = &self.corpus.index.schema;
         let own = Query::Terms(self.id, vec![context_term(&context.name, &context.value)]);
         let path = contexts_of(self.field).find(|(name, _)| *name == context.name).and_then(|(_, path)| path);
-        let is_whole = |it: &Field| {
-            it.kind == FieldKind::Keyword
-                && it.indexed
-                && (it.ignore_above.is_none() && it.analyzer.is_none() || self.corpus.meter.is_at_version_9())
-        };
+        let is_whole = |it: &Field| it.kind == FieldKind::Keyword && it.indexed;
         match path.and_then(|path| schema.find(path)) {
             _ if context.is_prefix => Query::All,
             None => own,
@@ -218,7 +213,7 @@ impl Suggester<'_> {
         let Corpus { reader, index, meter } = self.corpus;
         let mut includes = index.schema.paths_into(self.field);
         for path in contexts_of(self.field).filter_map(|(_, path)| path) {
-            match index.schema.find(path).filter(|_| meter.is_at_version_9()) {
+            match index.schema.find(path) {
                 Some((_, field)) => includes.extend(index.schema.paths_into(field)),
                 None => includes.push(path.to_owned()),
             }
@@ -254,16 +249,12 @@ impl Suggester<'_> {
         let mut shared = Vec::new();
         for (name, (id, field)) in contexts_of(self.field).filter_map(|(name, path)| Some((name, schema.find(path?)?)))
         {
-            let limit = field.ignore_above.filter(|_| self.corpus.meter.is_at_version_9());
+            let limit = field.ignore_above;
             let is_indexed = |value: &String| limit.is_none_or(|limit| value.encode_utf16().count() <= limit as usize);
             for value in values_of(id)?.into_iter().filter(is_indexed) {
                 self.corpus.meter.check_time()?;
                 // A value that its field has passed over is no context.
-                let value = if self.corpus.meter.is_at_version_9() {
-                    normalized(schema, field, &value)
-                } else {
-                    Ok(value.as_str().into())
-                };
+                let value = normalized(schema, field, &value);
                 shared.extend(value.ok().map(|value| (name, value.into_owned())));
             }
         }
@@ -291,7 +282,7 @@ impl Suggester<'_> {
                         let contexts = [own_contexts.clone(), shared.clone()];
                         found.push(Found {
                             hit: hit.clone(),
-                            seq_no: if self.corpus.meter.is_at_version_9() { document.seq } else { hit.seq },
+                            seq_no: document.seq,
                             text: input.into(),
                             score,
                             contexts,

@@ -101,7 +101,7 @@ impl<'a> Likeness<'a> {
                     fields.extend((has_words(field) && !fields.contains(&id)).then_some(id));
                 }
                 let mut others = fields_with_words(schema);
-                others.retain(|id| !fields.contains(id) && corpus.meter.is_at_version_9());
+                others.retain(|id| !fields.contains(id));
                 for pattern in names.iter().filter(|name| name.contains('*')).map(|name| Pattern::new(name)) {
                     corpus.meter.check_time()?;
                     fields.extend(others.extract_if(.., |id| pattern.fits(&schema.field(*id).name)));

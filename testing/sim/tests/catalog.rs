@@ -372,24 +372,18 @@ fn assert_is_refused_while_it_gains(field: Option<fn(&str) -> Field>, source: &s
     });
 }
 
-/// Makes `shop` with its rules suspended, as a restore does at the cluster's version. Gives the name to fill it by.
+/// Makes `shop` with its rules suspended, as a restore does. Gives the name to fill it by.
 async fn begin_restore(gateway: &Gateway) -> Result<String, epochal_model::Error> {
     let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
     let (sharding, terms) = (epochal_model::Sharding { shards: 1, ..Default::default() }, Terms::default());
-    if gateway.check_has_fills(5 * SECOND).await.is_ok() {
-        let token = FillToken { job: 1, number: 1 };
-        let fill = Fill { token: Some(token), phase: FillPhase::RulesSuspended, aliases: Vec::new() };
-        gateway.create_to_fill("shop", sharding, schema, fill, terms, 5 * SECOND).await.map(|()| token.to_string())
-    } else {
-        let own = Alias::new("~".repeat(43), Some(true));
-        gateway.create_aliased_index("shop", sharding, schema, vec![own.clone()], terms, 5 * SECOND).await?;
-        Ok(own.name)
-    }
+    let token = FillToken { job: 1, number: 1 };
+    let fill = Fill { token: Some(token), phase: FillPhase::RulesSuspended, aliases: Vec::new() };
+    gateway.create_to_fill("shop", sharding, schema, fill, terms, 5 * SECOND).await.map(|()| token.to_string())
 }
 
 #[test]
 fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict() {
-    let previous = (shape().of_previous_build(), ErrorKind::UnmappedField);
+    let previous = (shape().of_previous_build(), ErrorKind::UnmappedForNow);
     for (shape, refusal) in [(shape(), ErrorKind::UnmappedForNow), previous] {
         Simulation::run(0, shape, async |Simulation { cluster, .. }| {
             let outcomes = ask(cluster, GATEWAYS[0], async |it| {

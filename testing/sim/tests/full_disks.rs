@@ -1,7 +1,6 @@
 //! Disks that fill up, on a whole cluster. What fills them is an index of its own, which the history's checks leave
 //! alone.
 
-use epochal_compat::Supported;
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::{DisksFull, Unavailable};
 use epochal_model::{
@@ -536,35 +535,6 @@ async fn leave_little_beyond_the_reserve(cluster: &Cluster) -> Imposed {
     }
     sleep(TIMEOUT).await;
     limit
-}
-
-#[test]
-fn a_conversion_stops_short_of_the_reserve() {
-    Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |Simulation { cluster, .. }| {
-        let fields = vec![Field::new("title", FieldKind::Text)];
-        let schema = Schema { fields, unknown_fields: UnknownFields::Ignore, ..Schema::default() };
-        call(cluster, |gateway| async move { gateway.create_index(JUNK, 2, schema, TIMEOUT).await }).await.unwrap();
-        for id in 0..DOCUMENTS {
-            write(cluster, id, junk(id)).await.unwrap();
-        }
-        for node in cluster.shape.nodes() {
-            cluster.install(node, Supported::BUILD);
-            cluster.await_serving().await;
-        }
-        sleep(Duration::from_secs(120)).await;
-        let limit = leave_little_beyond_the_reserve(cluster).await;
-        cluster.finish_upgrade(GATEWAY).await.unwrap().unwrap();
-        let mut percent = None;
-        for _ in 0..200 {
-            sleep(Duration::from_millis(100)).await;
-            let status = cluster.status(GATEWAY).await.unwrap();
-            assert_eq!(status.write_block, None);
-            percent = status.converting.iter().find(|(index, _)| index == JUNK).map(|&(_, percent)| percent);
-        }
-        assert_ne!(percent, Some(0));
-        cluster.lift(limit);
-        cluster.await_status(GATEWAY, |status| status.has_all_shards && status.converting.is_empty()).await;
-    });
 }
 
 #[test]

@@ -6,7 +6,6 @@ use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use crate::warnings::Warnings;
 use crate::write::MAX_ROUTING_BYTES;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::emit;
@@ -98,10 +97,6 @@ fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
 
 /// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.
 pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
-    // Version 7 listed unfinished indexes so, and a script would take an empty answer to mean that there are none.
-    if names.strip_suffix('*') == Some(Alias::OF_A_RESTORE) && reader.fills().next().is_some() {
-        return Err(Failure::illegal("some indexes are being restored or copied; GET /_epochal/fills lists them"));
-    }
     let meter = meter_of(reader);
     meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
         let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
@@ -171,10 +166,10 @@ fn take_routing(options: &mut Object, key: &'static str) -> Result<Option<Arc<st
     Ok(routing.map(Into::into))
 }
 
-/// For a cluster before version 9, whose gateways would not all obey a routing.
+/// For a template from before routings were obeyed.
 pub fn drop_routings<'a>(aliases: impl IntoIterator<Item = &'a mut Alias>, warnings: &Warnings) {
     for alias in aliases.into_iter().filter(|alias| alias.has_routing()) {
-        warnings.add("the [routing] of an alias is not kept before the upgrade to cluster version 9 is finished");
+        warnings.add("the [routing] of an alias is not kept, since the template is older than routings");
         (alias.index_routing.0, alias.search_routing.0) = (None, None);
     }
 }
@@ -250,7 +245,7 @@ fn check_count(changes: usize) -> Result<()> {
     Ok(())
 }
 
-async fn submit(mut request: Request<'_>, mut changes: Vec<AliasChange>) -> Result<Reply> {
+async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     check_count(AliasChange::count(&changes))?;
@@ -262,11 +257,6 @@ async fn submit(mut request: Request<'_>, mut changes: Vec<AliasChange>) -> Resu
     }
     if changes.is_empty() {
         return Err(Failure::invalid("no action specified"));
-    }
-    if !request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
-        let added =
-            changes.iter_mut().filter_map(|it| if let AliasChange::Add(_, alias) = it { Some(alias) } else { None });
-        drop_routings(added, request.warnings);
     }
     let key = request.key_of_whole()?;
     match check_filters(&request, &changes).await {

@@ -23,8 +23,9 @@ pub struct Draft {
     pub aliases: Vec<Alias>,
     /// It comes from a backup, so it was accepted once.
     pub is_restored: bool,
-    /// Whether the cluster is known to be at a version that obeys `index_prefixes`.
-    pub has_prefixes: bool,
+    /// It is from a template that was stored before routings, `index_prefixes` and `index_options` were read, and that
+    /// would be refused with them.
+    pub is_from_old_template: bool,
     /// Those that its template's analyzers were defined under.
     pub rules: Option<AnalysisRules>,
     /// The index that it is a copy of, whose faults an earlier release may have taken.
@@ -45,7 +46,7 @@ impl Draft {
             mappings: body.take("mappings"),
             aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
             is_restored: false,
-            has_prefixes: false,
+            is_from_old_template: false,
             rules: None,
             original: None,
         })
@@ -95,10 +96,16 @@ impl Draft {
     }
 
     pub fn finish(self, copies: usize, mut rules: AnalysisRules, warnings: &Warnings) -> Result<Definition> {
-        let is_upgraded = rules >= AnalysisRules::V8;
-        let Draft { mut settings, mappings, mut aliases, is_restored, has_prefixes, rules: inherited, original } = self;
-        aliases::drop_routings(aliases.iter_mut().filter(|_| !has_prefixes), warnings);
-        aliases.iter().filter(|_| !is_upgraded).try_for_each(Alias::check_for_version_7)?;
+        let Draft {
+            mut settings,
+            mappings,
+            mut aliases,
+            is_restored,
+            is_from_old_template,
+            rules: inherited,
+            original,
+        } = self;
+        aliases::drop_routings(aliases.iter_mut().filter(|_| is_from_old_template), warnings);
         // It could not be filled otherwise.
         settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
         let mut sharding = Sharding::default();
@@ -118,8 +125,7 @@ impl Draft {
         }
         let is_closed = is_restored && settings.remove(Schema::CLOSED).is_some();
         let mut obstacles = Obstacles::default();
-        let Changes { kept, analysis } =
-            Changes::parse_noting(settings, copies, is_upgraded, warnings, &mut obstacles)?;
+        let Changes { kept, analysis } = Changes::parse_noting(settings, copies, warnings, &mut obstacles)?;
         let stand_ins = settings::stand_ins(&analysis);
         let analyzers =
             obstacles.note(settings::analyzers(analysis, is_restored, rules).map_err(Failure::into_error))?;
@@ -131,10 +137,7 @@ impl Draft {
         }
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
         let has_defaults = settings::gives_defaults(&schema);
-        idle_options::remove(
-            &mut mappings,
-            idle_options::Context { warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
-        );
+        idle_options::remove(&mut mappings, idle_options::Context { warnings, is_from_old_template, has_defaults });
         let schema =
             in_proportion_to(work_of_reading(&mappings), || epochal_source::parse_mapping_into(schema, &mappings));
         if let Err(error) = obstacles.finish() {
@@ -142,7 +145,6 @@ impl Draft {
             return Err(Failure::illegal(error.reason + &also));
         }
         let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
-        settings::check_version(&schema, is_upgraded)?;
         if !is_restored {
             let check =
                 |known: &Schema| epochal_source::check_copies(known, &schema.fields, &schema.objects, &schema.nested);
@@ -172,8 +174,7 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
     let warnings = Warnings::default();
     let read = || {
         let mut body = Object::new("create index", body)?;
-        let Definition { aliases, .. } =
-            Draft { has_prefixes: true, ..Draft::take(&mut body)? }.finish(COPIES, AnalysisRules::V8, &warnings)?;
+        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, AnalysisRules::V8, &warnings)?;
         aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
         body.finish()
     };

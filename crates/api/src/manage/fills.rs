@@ -19,7 +19,6 @@ pub async fn list(mut request: Request<'_>) -> Result<Reply> {
         });
         Ok(Ok(json!({"fills": Vec::from_iter(fills)})))
     };
-    request.gateway.check_has_fills(request.deadline.left()).await?;
     Ok(Reply::of_read(request.read(options, describe).await?, |body, _| Reply::ok(&body)))
 }
 

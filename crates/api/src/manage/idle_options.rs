@@ -1,9 +1,6 @@
 //! The options of a mapping that have no effect here. They are taken out before it is read, and are not kept.
 
-use crate::request::Request;
 use crate::warnings::Warnings;
-use epochal_compat::ClusterVersion;
-use epochal_model::Error;
 use serde_json::{Map, Value as Json};
 
 /// Of a field. They say what Lucene is to prepare in order to be quick, or are notes for people.
@@ -40,25 +37,18 @@ const DYNAMIC_TYPE: &str = "{dynamic_type}";
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub warnings: &'a Warnings,
-    /// Whether the cluster is at a version that obeys `norms`.
-    pub has_norms: bool,
-    /// Whether the cluster is at a version that obeys `index_prefixes`, `index_options` and routings.
-    pub has_prefixes: bool,
+    /// See [`Draft::is_from_old_template`](super::definition::Draft::is_from_old_template).
+    pub is_from_old_template: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
-}
-
-/// See [`Context::has_prefixes`].
-pub async fn has_prefixes(request: &Request<'_>) -> Result<bool, Error> {
-    request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await
 }
 
 /// Whatever has the wrong shape is left for the mapping's reader to refuse.
 pub fn remove(mappings: &mut Json, context: Context) {
     let Json::Object(root) = mappings else { return };
     root.retain(|option, value| !is_among(&ROOT_DEFAULTS, option, value));
-    if !context.has_prefixes && root.get("_routing").is_some_and(|it| text_of(&it["required"]) == "true") {
-        context.warnings.add("[_routing] is not kept before the upgrade to cluster version 9 is finished");
+    if context.is_from_old_template && root.get("_routing").is_some_and(|it| text_of(&it["required"]) == "true") {
+        context.warnings.add("[_routing] is not kept, since the template is older than that option");
         root.shift_remove("_routing");
     }
     remove_below(root, context);
@@ -81,7 +71,8 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
     let kind = field.get("type").and_then(Json::as_str).unwrap_or(default_type);
     let takes_prefixes = kind == "text" || kind == DYNAMIC_TYPE;
     let is_text = takes_prefixes || kind == "search_as_you_type";
-    let (has_norms, since) = if kind == DYNAMIC_TYPE { (context.has_prefixes, 9) } else { (context.has_norms, 8) };
+    let has_norms = !(kind == DYNAMIC_TYPE && context.is_from_old_template);
+    let too_old = |option: &str| format!("[{option}] is not kept, since the template is older than that option");
     let formats = field.get("format").and_then(Json::as_str).unwrap_or("strict_date_optional_time");
     if field.get("print_format").is_some_and(|given| given.as_str() == formats.split("||").next()) {
         field.shift_remove("print_format");
@@ -91,20 +82,13 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
             _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
             _ if !context.has_defaults && is_among(&INHERITED_DEFAULTS, option, value) => return false,
             ("norms", "false") | ("index_phrases", "true") if is_text && has_norms => return true,
-            ("index_prefixes", _) if takes_prefixes && context.has_prefixes => return true,
-            ("index_prefixes", _) if takes_prefixes => {
-                "[index_prefixes] is not kept before the upgrade to cluster version 9 is finished".into()
-            }
+            ("index_prefixes", _) if takes_prefixes && !context.is_from_old_template => return true,
+            ("index_prefixes", _) if takes_prefixes => too_old(option),
             ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
-            ("norms", "true" | "false") => {
-                format!(
-                    "[norms] has no effect on this type, or before the upgrade to cluster version {since} is finished"
-                )
-            }
-            ("index_options", "docs") if is_text && context.has_prefixes => return true,
-            ("index_options", "docs") if is_text => {
-                "[index_options] is not kept before the upgrade to cluster version 9 is finished".into()
-            }
+            ("norms", "false") if is_text => too_old(option),
+            ("norms", "true" | "false") => "[norms] has no effect on this type".into(),
+            ("index_options", "docs") if is_text && !context.is_from_old_template => return true,
+            ("index_options", "docs") if is_text => too_old(option),
             ("index_options", "docs" | "freqs" | "positions" | "offsets") => return false,
             _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),
             _ => return true,
@@ -139,10 +123,7 @@ fn options_are_removed_at_any_depth_and_fields_of_the_same_names_stay() {
             "fields": {"raw": {"type": "keyword", "eager_global_ordinals": true}},
         }}}},
     });
-    remove(
-        &mut mappings,
-        Context { warnings: &Warnings::default(), has_norms: true, has_prefixes: true, has_defaults: false },
-    );
+    remove(&mut mappings, Context { warnings: &Warnings::default(), is_from_old_template: false, has_defaults: false });
     let norms = json!({"type": "text", "coerce": false, "fields": {"raw": {"type": "keyword"}}});
     let expected = json!({
         "dynamic_templates": [{"all": {"mapping": {"type": "keyword"}}}],

@@ -5,7 +5,7 @@ use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
@@ -74,12 +74,11 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
-    draft.has_prefixes = idle_options::has_prefixes(&request).await?;
-    let rules = request.analysis_rules().await?;
+    let rules = request.gateway.analysis_rules();
     let Request { gateway, deadline, .. } = request;
     let definition = async {
         if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
-            draft.has_prefixes &= template.has_prefixes;
+            draft.is_from_old_template = template.is_from_old_template;
             draft.fill_from(template, kind)?;
         }
         let definition = draft.finish(gateway.copies(), rules, request.warnings)?;
@@ -144,8 +143,7 @@ async fn define_like(request: &Request<'_>, differences: Option<Json>, original:
     like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
     draft.original = Some(original);
-    draft.has_prefixes = idle_options::has_prefixes(request).await?;
-    draft.finish(request.gateway.copies(), request.analysis_rules().await?, request.warnings)
+    draft.finish(request.gateway.copies(), request.gateway.analysis_rules(), request.warnings)
 }
 
 /// For a failure that depends on what the catalog holds now. An earlier copy of the request may have found it otherwise,
@@ -179,13 +177,11 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let is_restoring = request.is_restoring();
-    let is_upgraded = request.analysis_rules().await? >= epochal_model::AnalysisRules::V8;
-    let has_prefixes = idle_options::has_prefixes(&request).await?;
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
         idle_options::remove(
             &mut mappings,
-            idle_options::Context { warnings: request.warnings, has_norms: is_upgraded, has_prefixes, has_defaults },
+            idle_options::Context { warnings: request.warnings, is_from_old_template: false, has_defaults },
         );
         let work = super::definition::work_of_reading(&mappings);
         let mut lenient = std::borrow::Cow::Borrowed(schema);
@@ -204,10 +200,6 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
         if !is_restoring {
             epochal_source::check_copies(schema, &change.fields, &change.objects, &change.nested)?;
             epochal_platform::in_proportion_to(work, || epochal_source::check_omissions(schema, as_sent))?;
-        }
-        if !is_upgraded {
-            return settings::check_version(&schema.changed(change.clone(), epochal_model::Epoch(0))?, false)
-                .map(|()| change);
         }
         let is_updated = |field: &mut epochal_model::Field| {
             schema.find(&field.name).is_some_and(|(_, known)| !known.is_defined_as(field) && known.is_indexed_as(field))
@@ -336,19 +328,12 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     let terms = request.terms()?;
     let chosen = read_as(&mut request, Some(expression), |it| it, |_, index| (index.id, index.name.clone()));
     let chosen = chosen.await?;
-    let is_at_9 = request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await?;
     let names = chosen.value.iter().flatten().map(|(_, name)| name.clone()).collect();
-    let names = request.names_to_report(terms.key.filter(|_| is_closed && is_at_9), names).await?;
+    let names = request.names_to_report(terms.key.filter(|_| is_closed), names).await?;
     let ids = match chosen.value {
         Ok(chosen) => chosen.into_iter().map(|(id, _)| id).collect(),
         Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| names),
     };
-    if !is_at_9 {
-        if is_closed {
-            request.warnings.add("the index stays open, since the upgrade to cluster version 9 is not finished");
-        }
-        return Ok(names);
-    }
     let settings = [(Schema::CLOSED.into(), is_closed.then(|| "true".into()))].into();
     let change = SettingsChange { settings, preserves_existing: false, chosen_at: Since(Some(chosen.epoch)) };
     request.gateway.change_settings(ids, change, terms, request.deadline.left()).await?;

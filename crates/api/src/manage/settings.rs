@@ -4,7 +4,7 @@ use super::{definition, indexes};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
@@ -68,8 +68,8 @@ const IDLE_SETTINGS: &[&str] = &[
 /// Switches, and families of them, that are taken only if they are off.
 const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.enabled", "hidden", "knn"];
 
-/// Settings, and families of them, that a node of cluster version 7 would not obey.
-const SETTINGS_OF_VERSION_8: &[&str] = &["mapping.coerce", "mapping.ignore_malformed", "similarity"];
+/// Settings, and families of them, that give fields other defaults.
+const DEFAULTS_OF_FIELDS: &[&str] = &["mapping.coerce", "mapping.ignore_malformed", "similarity"];
 
 /// Settings by their dotted names, without `index.`.
 pub type Flat = BTreeMap<String, Json>;
@@ -107,18 +107,17 @@ impl Changes {
     pub fn parse_noting(
         settings: Flat,
         copies: usize,
-        is_upgraded: bool,
         warnings: &Warnings,
         obstacles: &mut Obstacles,
     ) -> Result<Changes> {
         let mut changes = Changes::default();
         for (name, value) in settings {
-            obstacles.note(changes.add(name, value, copies, is_upgraded, warnings).map_err(Failure::into_error))?;
+            obstacles.note(changes.add(name, value, copies, warnings).map_err(Failure::into_error))?;
         }
         Ok(changes)
     }
 
-    fn add(&mut self, name: String, value: Json, copies: usize, is_upgraded: bool, warnings: &Warnings) -> Result<()> {
+    fn add(&mut self, name: String, value: Json, copies: usize, warnings: &Warnings) -> Result<()> {
         match name.as_str() {
             "split_hot_terms" | "common_filters" => return Err(is_final(&name)),
             Schema::CLOSED => return Err(Failure::illegal(format!("[index.{name}] is set by [_close] and [_open]"))),
@@ -149,11 +148,6 @@ impl Changes {
                 }
                 self.keep(name, limit.into())?;
             }
-            Schema::CHANGES | Schema::CHANGES_RETENTION if !is_upgraded => {
-                return Err(Failure::illegal(format!(
-                    "[index.{name}] needs cluster version 8; finish the upgrade first"
-                )));
-            }
             Schema::CHANGES => match value.as_str() {
                 Some("none" | "after" | "both") => self.keep(name, value)?,
                 _ => return Err(Failure::illegal("[index.changes] must be [none], [after] or [both]")),
@@ -167,12 +161,10 @@ impl Changes {
             }
             // Indexes, templates and backups of earlier releases may have any value here.
             Schema::GC_DELETES => {
-                warnings.add(&format!(
-                    "[index.{name}] is at least 10m, and a longer time holds for later deletes from cluster version 9"
-                ));
+                warnings.add(&format!("[index.{name}] is at least 10m, and a longer time holds for later deletes"));
                 self.keep(name, value)?;
             }
-            _ if is_upgraded && Schema::WRITE_BLOCKS.contains(&name.as_str()) => {
+            _ if Schema::WRITE_BLOCKS.contains(&name.as_str()) => {
                 let is_on = json::flag(&name, value)?;
                 self.keep(name, if is_on { true.into() } else { Json::Null })?;
             }
@@ -181,19 +173,14 @@ impl Changes {
                 warnings.add(&format!("the setting [index.{name}] has no effect here"));
                 self.keep(name, value)?;
             }
-            // Indexes, templates and backups of cluster version 7 may have any value here.
+            // Indexes, templates and backups of earlier releases may have any value here.
             _ if is_in(&[Schema::FIELDS_LIMIT], &name) => {
                 let limit = json::count(&name, value.clone()).ok().filter(|_| name == Schema::FIELDS_LIMIT);
                 let (least, most) = (Schema::MAX_FIELDS as u64, Schema::MAX_RAISED_FIELDS as u64);
-                if !limit.is_some_and(|limit| (least..=if is_upgraded { most } else { least }).contains(&limit)) {
-                    warnings.add(&format!(
-                        "the limit on fields is {least}, and from cluster version 8 [{name}] raises it up to {most}"
-                    ));
+                if !limit.is_some_and(|limit| (least..=most).contains(&limit)) {
+                    warnings.add(&format!("the limit on fields is {least}, and [{name}] raises it up to {most}"));
                 }
                 self.keep(name, limit.map_or(value, Json::from))?;
-            }
-            _ if !is_upgraded && is_in(SETTINGS_OF_VERSION_8, &name) => {
-                return Err(needs_version_8(&format!("[index.{name}]")).into());
             }
             "mapping.ignore_malformed" | "mapping.coerce" => {
                 let is_on = json::flag(&name, value)?;
@@ -270,7 +257,7 @@ pub fn stand_ins(analysis: &Flat) -> Analyzers {
 
 /// Whether an index's settings give its fields other defaults than the usual.
 pub fn gives_defaults(schema: &Schema) -> bool {
-    schema.settings.keys().any(|name| is_in(SETTINGS_OF_VERSION_8, name))
+    schema.settings.keys().any(|name| is_in(DEFAULTS_OF_FIELDS, name))
 }
 
 /// Refuses parameters that belong to no type, and so would have no effect.
@@ -286,22 +273,12 @@ pub fn check_similarities(schema: &Schema) -> std::result::Result<(), Error> {
 }
 
 /// Settings that define the similarities which a mapping names and a schema lacks, so that the mapping can be read even so.
-/// Before cluster version 9, one could be removed from under its fields, which are then scored in the usual way.
+/// Earlier releases let one be removed from under its fields, which are then scored in the usual way.
 pub fn lost_similarities(schema: &Schema, mappings: &Json) -> Vec<(String, String)> {
     let lost = mappings["similarity"].as_str().filter(|name| schema.similarity_named(name).is_none());
     let inner = mappings.as_object().into_iter().flat_map(Map::values).chain(mappings.as_array().into_iter().flatten());
     let own = lost.map(|name| (format!("similarity.{name}.type"), "BM25".into()));
     inner.flat_map(|inner| lost_similarities(schema, inner)).chain(own).collect()
-}
-
-/// Refuses what an older node could not read, unless the cluster is past those.
-pub fn check_version(schema: &Schema, is_upgraded: bool) -> std::result::Result<(), Error> {
-    let new = (!is_upgraded).then(|| epochal_source::what_needs_version_8(schema)).flatten();
-    new.map_or(Ok(()), |what| Err(needs_version_8(&what)))
-}
-
-fn needs_version_8(what: &str) -> Error {
-    ErrorKind::IllegalArgument.because(format!("{what} needs cluster version 8: finish the cluster's upgrade first"))
 }
 
 /// Drops the settings that were given a null: by their own names, by those of their families, or by patterns.
@@ -357,10 +334,10 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     // Libraries send what differs from what they asked for, as it does if they asked for one shard.
     let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
     let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;
-    let rules = request.analysis_rules().await?;
-    let (is_upgraded, mut obstacles) = (rules >= AnalysisRules::V8, Obstacles::default());
+    let rules = request.gateway.analysis_rules();
+    let mut obstacles = Obstacles::default();
     let Changes { kept, analysis } =
-        Changes::parse_noting(settings, request.gateway.copies(), is_upgraded, request.warnings, &mut obstacles)?;
+        Changes::parse_noting(settings, request.gateway.copies(), request.warnings, &mut obstacles)?;
     obstacles.finish()?;
     let may_touch = |family: &str| {
         let may_fit = |name: &str| name.split_once('*').is_some_and(|it| family.starts_with(it.0));
@@ -387,11 +364,6 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let nulls = analysis.iter().filter(|(_, value)| value.is_null()).map(|(name, _)| name.as_str());
     let others = change.settings.iter().filter(|(_, value)| value.is_none()).map(|(name, _)| name.as_str());
     let resets = BTreeSet::from_iter(nulls.chain(others));
-    let version = match needs_schema && request.gateway.is_at(ClusterVersion::V9, request.deadline.left()).await? {
-        true => ClusterVersion::V9,
-        false if is_upgraded => ClusterVersion::V8,
-        false => ClusterVersion::V7,
-    };
     let with_resets = |schema: &Schema, resets: &BTreeSet<&str>| {
         // Stored documents were indexed by the rules that the index has.
         let rules = schema.analyzers.rules().filter(|_| !schema.is_blank()).unwrap_or(rules);
@@ -400,11 +372,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
         let updated_fields = Since(epochal_source::follow_default_search(schema, &analyzers));
         let change = MappingChange { analyzers: Some(analyzers), updated_fields, ..change.of(schema) };
         let mut changed = schema.changed(change.clone(), epochal_model::Epoch(0))?;
-        if version < ClusterVersion::V9 {
-            schema.changed_at(version, change.clone(), epochal_model::Epoch(0))?;
-        }
         check_similarities(&changed)?;
-        check_version(&changed, is_upgraded)?;
         // A template's analyzers and similarities must stay too.
         let templates =
             epochal_source::render_mapping(&Schema { templates: changed.templates.clone(), ..Schema::default() });

@@ -56,8 +56,7 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
-    draft.has_prefixes = super::idle_options::has_prefixes(request).await?;
-    let rules = request.analysis_rules().await?;
+    let rules = request.gateway.analysis_rules();
     if request.is_restoring() {
         if let Some(saved) = request.headers.get(SAVED_RULES_HEADER) {
             draft.rules = Some(if saved == "7" { AnalysisRules::V7 } else { rules });
@@ -95,9 +94,12 @@ fn keep_what_was_not_saved(saved: &mut Draft, present: &Draft) {
 /// A template is kept as it was sent, so only a refusal can tell that it is from an older build. This has it read in the
 /// newest way that takes it.
 fn as_it_was_taken(draft: Draft, copies: usize, rules: AnalysisRules) -> Draft {
-    let ways = [(draft.has_prefixes, false), (draft.has_prefixes, true), (false, false), (false, true)];
-    let mut drafts =
-        ways.into_iter().map(|(has_prefixes, is_restored)| Draft { has_prefixes, is_restored, ..draft.clone() });
+    let ways = [(false, false), (false, true), (true, false), (true, true)];
+    let mut drafts = ways.into_iter().map(|(is_from_old_template, is_restored)| Draft {
+        is_from_old_template,
+        is_restored,
+        ..draft.clone()
+    });
     drafts.find(|it| it.clone().finish(copies, rules, &Warnings::default()).is_ok()).unwrap_or(draft)
 }
 
@@ -139,9 +141,8 @@ fn describe(draft: &Draft) -> Map<String, Json> {
 pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(TemplateKind, Draft)>> {
     let templates = request.gateway.templates(request.deadline.left()).await?;
     let Some(template) = IndexTemplate::choose(&templates, index) else { return Ok(None) };
-    let has_prefixes = super::idle_options::has_prefixes(request).await?;
-    let draft = Draft { has_prefixes, ..draft_of(request, template)? };
-    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.analysis_rules().await?))))
+    let draft = draft_of(request, template)?;
+    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.gateway.analysis_rules()))))
 }
 
 fn draft_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Draft> {
@@ -150,7 +151,7 @@ fn draft_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Draft> {
 
 fn draft_from(template: &IndexTemplate, mut shown: Json) -> Result<Draft> {
     let mut parts = if template.kind == TemplateKind::Composable { shown["template"].take() } else { shown };
-    // One from before cluster version 9 has this only in its text, and its clients may send no routings.
+    // One that is older than this option has this only in its text, and its clients may send no routings.
     if !template.schema.options.0.requires_routing.0
         && let Some(Json::Object(mappings)) = parts.get_mut("mappings")
     {

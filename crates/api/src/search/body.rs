@@ -9,7 +9,6 @@ use super::{Target, scroll};
 use crate::manage::selection::Selection;
 use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
 use crate::pins;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::lookups::Lookups;
@@ -20,8 +19,7 @@ use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
 use epochal_gateway::PinUse;
 use epochal_model::{
-    Bool, Function, FunctionScore, Index, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
-    WeightedFunction,
+    Bool, FunctionScore, Index, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
 };
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
@@ -67,8 +65,6 @@ pub struct SearchBody {
     pub suggest: Option<Json>,
     /// Its number, and how many there are.
     slice: Option<(u64, u64)>,
-    /// Whether those go by `_seq_no` at any cluster version.
-    has_old_slices: bool,
     /// Set if its index is one of several.
     among: Option<Arc<Among>>,
     /// Patterns of indexes, each with what their scores are multiplied by.
@@ -217,7 +213,6 @@ impl SearchBody {
             bytes: 0,
             selection: Selection::default(),
             scrolls_after: None,
-            has_old_slices: false,
             among: None,
             chooses_writes: false,
             leaves_out: None,
@@ -308,10 +303,6 @@ impl SearchBody {
 
     pub fn slice_number(&self) -> Option<u64> {
         self.slice.map(|(number, _)| number)
-    }
-
-    pub fn with_old_slices(&self) -> SearchBody {
-        SearchBody { has_old_slices: true, ..self.clone() }
     }
 
     /// Such a scroll goes through one index after another, so its hits must need no order.
@@ -445,10 +436,7 @@ impl SearchBody {
             return Err(Failure::invalid("[slice] can only be used with a scroll or a point in time"));
         }
         let query = match self.slice {
-            Some(slice) if meter.cluster_version >= ClusterVersion::V9 && !self.has_old_slices => {
-                sliced_by_id(query, slice)
-            }
-            Some(slice) => sliced_by_seq_no(query, slice),
+            Some(slice) => sliced_by_id(query, slice),
             None => query,
         };
         let mut search = Search {
@@ -460,7 +448,7 @@ impl SearchBody {
             count_up_to: self.count_up_to.unwrap_or(0),
             aggregations: aggregations.requests(),
         };
-        self.add_hidden_keys(&mut order, &mut search, meter.cluster_version);
+        self.add_hidden_keys(&mut order, &mut search);
         if let Some(after) = &self.scrolls_after {
             // A plan that lacks a lookup is never run, and may have other keys than the one that is.
             let is_final = meter.lookups.is_none_or(|lookups| lookups.wanted().is_none());
@@ -473,17 +461,13 @@ impl SearchBody {
     }
 
     /// Those that break ties, and then the score if it is only to be shown.
-    fn add_hidden_keys(&self, order: &mut Order, search: &mut Search, version: ClusterVersion) {
-        // An older gateway may give the next page, and has the score break ties.
-        if self.track_scores && version < ClusterVersion::V9 {
-            order.break_ties_by_score(search);
-        }
+    fn add_hidden_keys(&self, order: &mut Order, search: &mut Search) {
         if self.scrolls_after.is_some() {
             // Only a key can say where among the ties the last page ended.
             if search.sort.iter().all(|key| key.by != SortBy::Seq) {
                 search.sort.push(sort::NEWEST_FIRST);
             }
-        } else if self.within.is_none() && version >= ClusterVersion::V7 {
+        } else if self.within.is_none() {
             order.break_ties(search);
         }
         if self.track_scores {
@@ -509,17 +493,6 @@ fn sliced_by_id(query: Query, (id, max): (u64, u64)) -> Query {
     let slots = Vec::from_iter((0..=u8::MAX).filter(|&slot| (u64::from(slot) * max) >> u8::BITS == id).map(Slot));
     let own = slots.first().zip(slots.last()).map_or(Query::None, |(&first, &last)| Query::Slots(first, last));
     Query::Bool(Bool { must: vec![query], filter: vec![own], ..Bool::default() })
-}
-
-/// The slices of an epoch before cluster version 9, of which an older gateway may serve some. Each version has a random number
-/// from 0 to 1, by its `_seq_no`, and each slice takes a range of those.
-fn sliced_by_seq_no(query: Query, (id, max): (u64, u64)) -> Query {
-    let from = |slice: u64| {
-        let functions = vec![WeightedFunction { filter: Query::All, function: Function::Random(None, 0), weight: 1.0 }];
-        let min_score = Some(slice as f32 / max as f32);
-        vec![FunctionScore { functions, min_score, ..FunctionScore::of(Query::All) }.into()]
-    };
-    Query::Bool(Bool { must: vec![query], filter: from(id), must_not: from(id + 1), ..Bool::default() })
 }
 
 fn check_window(window: u64, limit: u64) -> Result<()> {

@@ -6,7 +6,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::query::flat;
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Precision, Schema, Variety, number};
+use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Precision, Schema};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Notation, flat_objects, flat_term, flat_values, key_as_string};
 use serde_json::{Map, Value as Json};
@@ -100,7 +100,7 @@ impl Wishes {
         let (mut keys, mut objects) = (BTreeMap::new(), BTreeSet::new());
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
-            let shows_flat = *manner == Manner::Mapped && meter.is_at_version_9();
+            let shows_flat = *manner == Manner::Mapped;
             if let Some((id, owner)) = flat::owner(schema, name).filter(|(_, owner)| owner.name != *name)
                 && (shows_flat || *manner == Manner::DocValues && schema.nested_around(&owner.name) == within)
             {
@@ -178,8 +178,7 @@ impl Fields<'_> {
                 self.normalize(field, values, meter)?;
                 if !values.is_empty() {
                     let copies = std::iter::repeat_n(std::mem::take(values), views.len());
-                    let arranged =
-                        views.iter().zip(copies).flat_map(|(view, values)| view.arrange(field, values, meter));
+                    let arranged = views.iter().zip(copies).flat_map(|(view, values)| view.arrange(field, values));
                     shown.insert(field.name.clone(), arranged.collect());
                 }
             }
@@ -220,7 +219,7 @@ impl Fields<'_> {
 }
 
 impl View {
-    fn arrange(&self, field: &Field, mut values: Vec<Json>, meter: Meter) -> Vec<Json> {
+    fn arrange(&self, field: &Field, mut values: Vec<Json>) -> Vec<Json> {
         let encoded = |value: &Json| epochal_source::parse_number(field.kind, value).ok().flatten();
         let rounded = |value: &Json| value.as_f64().zip(Precision::of(field)).map(|(float, it)| it.round(float));
         match (self.manner, field.kind) {
@@ -234,10 +233,6 @@ impl View {
                 for value in values.iter_mut().filter(|_| kind == FieldKind::Float) {
                     *value = rounded(value).into();
                 }
-            }
-            (_, kind) if field.variety() == Some(Variety::HalfFloat) && !meter.is_at_version_9() => {
-                let shown = |float| epochal_source::render_sort_value(kind, number::from_f64(float));
-                values.iter_mut().for_each(|value| *value = rounded(value).map(shown).into());
             }
             _ => {}
         }

@@ -52,12 +52,10 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
     let found =
         reader.look_up_source((&index, &*indexes::find(reader, &index)?), &id, routing.as_deref(), &filter).await?;
     let Some(source) = found else { return Ok(Vec::new()) };
-    let takes_all = !meter_of(reader).is_at_version_9();
     // Each value is kept with what is left of the path.
     let (mut open, mut values) = (vec![(json::parse_search(&source, meter_of(reader))?, &path[..])], Vec::new());
     while let Some((value, rest)) = open.pop() {
-        let after =
-            |key: &str| if key == rest || takes_all { Some("") } else { rest.strip_prefix(key)?.strip_prefix('.') };
+        let after = |key: &str| if key == rest { Some("") } else { rest.strip_prefix(key)?.strip_prefix('.') };
         match value {
             Json::Object(members) => open.extend(members.into_iter().filter_map(|(key, it)| Some((it, after(&key)?)))),
             Json::Array(items) => open.extend(items.into_iter().map(|item| (item, rest))),

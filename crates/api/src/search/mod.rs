@@ -305,7 +305,7 @@ pub enum Target {
 
 impl SearchBody {
     fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
-        for (name, _) in self.indices_boost.iter().filter(|_| meter_of(reader).is_at_version_9()) {
+        for (name, _) in &self.indices_boost {
             self.selection.check_known(reader, name)?;
         }
         match &self.target {

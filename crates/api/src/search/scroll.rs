@@ -11,12 +11,11 @@ use crate::pins;
 use crate::reply::{Reply, sends_scroll_ids_in_urls};
 use crate::request::{Request, meter_of};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{Pin, PinPurpose, PinUse, Read, ReadOptions, Reader, Slicing};
+use epochal_gateway::{Pin, PinPurpose, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Account, Epoch, Error, ErrorKind, Index, IndexId, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -59,7 +58,7 @@ struct Id {
     /// The length of the attachment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     attached: Option<usize>,
-    /// When it began. A pin of cluster version 6 does not know.
+    /// When it began.
     now: WallTime,
     cursor: Cursor,
 }
@@ -117,8 +116,6 @@ pub struct Scroll {
 pub struct Begun {
     pub scroll: Scroll,
     pub page: Read<Answer>,
-    /// Whether one of its indexes was deleted as it began, so that it has no pin, and no further page.
-    pub has_ended: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,8 +129,7 @@ impl Scroll {
     /// `None` if the search is of no index, and so has nothing to pin.
     ///
     /// If an alias is switched or an index deleted before the first page is read, it begins again, under a pin that
-    /// depends on no index. Before cluster version 8 there is none, and it could go on for as long as the deletions do. So
-    /// there it settles for the first page of a scroll that has ended.
+    /// depends on no index.
     pub async fn begin(
         request: &Request<'_>,
         account: &Account,
@@ -145,65 +141,29 @@ impl Scroll {
         let mut is_again = false;
         loop {
             let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
-            let choose = |reader| async move { own_fault(what_to_pin(&reader, body, now)) };
-            let chosen = request.read(options, choose).await?;
-            let Some((name, others, slicing)) = chosen.value? else { return Ok(None) };
-            let slice = body.slice_number().unwrap_or(0);
-            if slicing.changes_the_rule() && slice == 0 {
-                request.warnings.add("this [slice] fits none that was read before the upgrade to cluster version 9");
-            }
-            let slices = Box::pin(request.gateway.settle_slicing(slicing, slice, request.deadline.left())).await?;
-            let is_for_any = is_again && request.gateway.is_at(ClusterVersion::V8, request.deadline.left()).await?;
-            let indexes = (!is_for_any).then_some((name.as_str(), others));
-            let purpose = PinPurpose { application: request.application, slices, chooses_writes: body.chooses_writes };
-            let opened = request.gateway.open_pin_for(purpose, indexes, now, keep_alive, request.deadline.left()).await;
-            let pin = match opened {
-                // It stands for no index by now, or for several. The id of a pin that never was is that of one that has ended.
-                Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => {
-                    Pin { epoch: chosen.epoch, token: 0 }
-                }
-                opened => {
-                    let mut scroll = at(opened?);
-                    let (pin, first) = (scroll.pin(), Box::pin(scroll.next(request, account, body, None)));
-                    match request.gateway.before_handing_out(pin, first).await {
-                        Ok(page) => return Ok(Some(Begun { scroll, page, has_ended: false })),
-                        Err(failure) => {
-                            scroll.close(request).await;
-                            if !failure.is_pin_missing() {
-                                return Err(failure);
-                            }
-                        }
-                    }
-                    scroll.pin()
-                }
+            let choose = |reader| async move { own_fault(what_to_pin(&reader, body)) };
+            let Some(ToPin { name, others, unmarked }) = request.read(options, choose).await?.value? else {
+                return Ok(None);
             };
-            if std::mem::replace(&mut is_again, true) {
-                let mut scroll = at(pin);
-                if let Some(page) = scroll.only_page(request, account, body).await? {
-                    return Ok(Some(Begun { scroll, page, has_ended: true }));
+            Box::pin(request.gateway.mark_as_sliced(unmarked, request.deadline.left())).await?;
+            let indexes = (!std::mem::replace(&mut is_again, true)).then_some((name.as_str(), others));
+            let purpose = PinPurpose { application: request.application, chooses_writes: body.chooses_writes };
+            let opened = request.gateway.open_pin_for(purpose, indexes, now, keep_alive, request.deadline.left()).await;
+            let mut scroll = match opened {
+                // It stands for no index by now, or for several.
+                Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => continue,
+                opened => at(opened?),
+            };
+            let (pin, first) = (scroll.pin(), Box::pin(scroll.next(request, account, body, None)));
+            match request.gateway.before_handing_out(pin, first).await {
+                Ok(page) => return Ok(Some(Begun { scroll, page })),
+                Err(failure) => {
+                    scroll.close(request).await;
+                    if !failure.is_pin_missing() {
+                        return Err(failure);
+                    }
                 }
             }
-        }
-    }
-
-    /// The first page without the pin, if the scroll would have ended by now anyway, and its epoch can still be read.
-    async fn only_page(
-        &mut self,
-        request: &Request<'_>,
-        account: &Account,
-        body: &SearchBody,
-    ) -> Result<Option<Read<Answer>>> {
-        let (now, pin) = (self.now, self.pin());
-        let read = |reader: Reader| async move {
-            let indexes = body.indexes(&reader).unwrap_or_default();
-            if !indexes.iter().any(|index| reader.is_deleted_since(index.id)) {
-                return Err(ended());
-            }
-            own_fault(page(&reader.asked_at(now), body, pin, Cursor::default()).await)
-        };
-        match request.gateway.read_unpinned(account, self.pin().epoch, request.deadline.left(), read).await {
-            Err(error) if error.kind == ErrorKind::PinMissing => Ok(None),
-            read => self.turn(read?).map(Some),
         }
     }
 
@@ -226,7 +186,7 @@ impl Scroll {
                     return Err(ended());
                 }
             }
-            own_fault(page(&reader.asked_at(now), body, pit.pin, cursor.clone()).await)
+            own_fault(page(&reader.asked_at(now), body, cursor.clone()).await)
         };
         let read = request.gateway.read_for(account, options, read).await?;
         self.turn(read)
@@ -282,26 +242,30 @@ impl Scroll {
     }
 }
 
+struct ToPin {
+    name: String,
+    others: Vec<IndexId>,
+    /// See [`Reader::not_marked_as_sliced`].
+    unmarked: Vec<IndexId>,
+}
+
 /// An alias of one index is pinned by its own name, which the coordinator looks up in the very epoch that it pins.
-fn what_to_pin(reader: &Reader, body: &SearchBody, now: WallTime) -> Result<Option<(String, Vec<IndexId>, Slicing)>> {
+fn what_to_pin(reader: &Reader, body: &SearchBody) -> Result<Option<ToPin>> {
     let indexes = body.indexes(reader)?;
     let Some((index, others)) = indexes.split_first() else { return Ok(None) };
     let name = match &body.target {
         Target::Index(name) if reader.index(name).is_ok() => name,
         _ => &index.name,
     };
-    let slicing = body.slice_number().map(|_| reader.slicing_of(&indexes, now)).unwrap_or_default();
-    Ok(Some((name.clone(), others.iter().map(|other| other.id).collect(), slicing)))
+    let unmarked = body.slice_number().map(|_| reader.not_marked_as_sliced(&indexes)).unwrap_or_default();
+    Ok(Some(ToPin { name: name.clone(), others: others.iter().map(|other| other.id).collect(), unmarked }))
 }
 
 fn ended() -> Error {
     ErrorKind::PinMissing.because("the scroll has ended")
 }
 
-async fn page(reader: &Reader, body: &SearchBody, pin: Pin, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
-    let as_before =
-        (body.slice_number().is_some() && reader.has_old_slices(pin)).then(|| Box::new(body.with_old_slices()));
-    let body = as_before.as_deref().unwrap_or(body);
+async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
     let is_first = cursor.total.is_none();
     if is_first {
         let indexes = body.indexes(reader)?;

@@ -52,8 +52,7 @@ pub fn parse_boosts(name: &str, json: Json) -> Result<Vec<(String, f32)>> {
 /// The first that is meant for an index.
 pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Result<Option<f32>> {
     for (pattern, boost) in boosts {
-        let is_for_all = pattern == "_all" && meter_of(reader).is_at_version_9();
-        if is_for_all || super::lookups::is_named(reader, index, std::slice::from_ref(pattern))? {
+        if pattern == "_all" || super::lookups::is_named(reader, index, std::slice::from_ref(pattern))? {
             return Ok(Some(*boost));
         }
     }

@@ -12,7 +12,6 @@ use crate::PRIMARY_TERM;
 use crate::reply::Reply;
 use crate::request::Request;
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
@@ -74,9 +73,7 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
     let mut filters = Filters::default();
     filters.add(0, filter);
     let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;
-    filters.add_mappings(request.gateway, [index], &mut outcomes);
     filters.apply(&mut outcomes, request.meter().deadline)?;
-    let has_uuid = errors_have_uuids(&request, &outcomes).await;
     let WriteOutcome { id, epoch, result, aliased, shown } =
         outcomes.into_iter().next().expect("each write has an outcome");
     let index = aliased.as_deref().unwrap_or(index);
@@ -90,7 +87,7 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
             out.push(b'}');
             Reply::new(status(written.change), out)
         }
-        Err(error) => Failure::from(error).about(index).with_uuid(has_uuid).into(),
+        Err(error) => Failure::from(error).about(index).into(),
     };
     Ok(reply.extended(|out| emit!(out, r#","_epoch":"#, epoch.0)))
 }
@@ -118,23 +115,22 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     // What has been parsed must be freed before the client is refused.
     let deadline = Deadline::after(request.deadline.left_beside(request.body.len()));
     let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, Meter { deadline, ..meter });
-    let (mut writes, labels, mut filters) = with_stored_scripts(&request, parse).await?;
+    let (mut writes, labels, filters) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left_beside(request.body.len());
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
     let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
-    filters.add_mappings(request.gateway, labels.iter().map(|(_, index)| index), &mut outcomes);
     filters.apply(&mut outcomes, request.meter().deadline)?;
-    let (copies, has_uuid) = (request.gateway.copies(), errors_have_uuids(&request, &outcomes).await);
+    let copies = request.gateway.copies();
     let bytes = (outcomes.len() + 1) * RESULT_BYTES;
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
     emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors), r#","items":["#);
     in_proportion_to(bytes, || {
         separated(&mut out, labels.iter().zip(outcomes), |out, ((verb, index), outcome)| {
-            write_item(out, verb, index, outcome, copies, is_forced, has_uuid);
+            write_item(out, verb, index, outcome, copies, is_forced);
         });
     });
     emit!(&mut out, "]}");
@@ -155,10 +151,10 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     };
     spare_what_clients_made(&request, std::slice::from_mut(&mut write));
     let outcomes = request.gateway.restore(request.account, write, key?, request.deadline.left()).await?;
-    let (copies, has_uuid) = (request.gateway.copies(), errors_have_uuids(&request, &outcomes).await);
+    let copies = request.gateway.copies();
     let mut out = Vec::with_capacity(RESULT_BYTES);
     emit!(&mut out, r#"{"items":["#);
-    separated(&mut out, outcomes, |out, it| write_item(out, Verb::Index, index, it, copies, false, has_uuid));
+    separated(&mut out, outcomes, |out, it| write_item(out, Verb::Index, index, it, copies, false));
     emit!(&mut out, "]}");
     Ok(Reply::new(200, out))
 }
@@ -223,28 +219,7 @@ fn meaning_of(shared: &Shared) -> Vec<u8> {
     serde_json::json!([routing, require_alias, pipeline, source]).to_string().into_bytes()
 }
 
-/// See [`Failure::with_uuid`]. It goes by the epoch of the results, since an upgrade may be finished between two copies.
-/// Java's client cannot do without one.
-async fn errors_have_uuids(request: &Request<'_>, outcomes: &[WriteOutcome]) -> bool {
-    match outcomes.iter().find(|outcome| outcome.result.is_err()) {
-        Some(failed)
-            if request.headers.contains_key("idempotency-key") && !crate::reply::needs_bare_errors(request.headers) =>
-        {
-            Box::pin(request.gateway.was_at(ClusterVersion::V9, failed.epoch, request.deadline.left())).await
-        }
-        _ => true,
-    }
-}
-
-fn write_item(
-    out: &mut Vec<u8>,
-    verb: Verb,
-    index: &str,
-    outcome: WriteOutcome,
-    copies: usize,
-    is_forced: bool,
-    has_uuid: bool,
-) {
+fn write_item(out: &mut Vec<u8>, verb: Verb, index: &str, outcome: WriteOutcome, copies: usize, is_forced: bool) {
     let index = outcome.aliased.as_deref().unwrap_or(index);
     emit!(out, r#"{""#, verb.name(), r#"":{"_index":"#, Quoted(index), r#","_id":"#, Quoted(&outcome.id));
     let status = match outcome.result {
@@ -254,7 +229,7 @@ fn write_item(
             status(written.change)
         }
         Err(error) => {
-            let failure = failure_of_item(error).about(index).with_uuid(has_uuid);
+            let failure = failure_of_item(error).about(index);
             emit!(out, r#","error":"#);
             failure.write_cause(out);
             failure.status

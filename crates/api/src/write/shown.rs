@@ -2,11 +2,10 @@
 //! an answer, and every write in the cluster would wait for one that ran while its epoch was applied.
 
 use epochal_dsl::failure::Result;
-use epochal_gateway::Gateway;
 use epochal_model::{ErrorKind, SourceFilter, WriteOutcome};
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::Projection;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// So much work, in bytes scanned, is done whatever the time.
 const ALWAYS_DONE: usize = 512 << 10;
@@ -18,25 +17,6 @@ pub struct Filters(Vec<(usize, Arc<SourceFilter>)>);
 impl Filters {
     pub fn add(&mut self, place: usize, filter: Option<Arc<SourceFilter>>) {
         self.0.extend(filter.filter(|filter| **filter != SourceFilter::All).map(|filter| (place, filter)));
-    }
-
-    /// Adds the filters of the mappings, before cluster version 9. `names` are the indexes as the writes gave them.
-    pub fn add_mappings<'a>(
-        &mut self,
-        gateway: &Gateway,
-        names: impl IntoIterator<Item = &'a str>,
-        outcomes: &mut [WriteOutcome],
-    ) {
-        let mut known = BTreeMap::new();
-        for (place, (name, outcome)) in names.into_iter().zip(outcomes).enumerate().filter(|it| it.1.1.shown.is_some())
-        {
-            let name = outcome.aliased.as_deref().unwrap_or(name);
-            let filter = known
-                .entry(name.to_owned())
-                .or_insert_with(|| gateway.source_filter_of(name, outcome.epoch).map(Arc::new));
-            outcome.shown.take_if(|_| filter.as_deref() == Some(&SourceFilter::Nothing));
-            self.add(place, filter.clone());
-        }
     }
 
     pub fn apply(mut self, outcomes: &mut [WriteOutcome], deadline: Deadline) -> Result<()> {

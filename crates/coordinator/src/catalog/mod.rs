@@ -114,6 +114,8 @@ pub struct Pin {
 impl Pin {
     /// The highest 16 bits of a token tell, since every cluster version keeps a token from the pin's first epoch on.
     const CHOOSES_WRITES: u64 = 0xb19e;
+    /// The lowest bytes of the tokens of scrolls that are sliced by `_seq_no`, which this build does not do.
+    pub const OLD_SLICES: std::ops::RangeInclusive<u8> = 1..=24;
 
     /// Makes a token of a random number.
     pub fn token(random: u64, chooses_writes: bool) -> u64 {

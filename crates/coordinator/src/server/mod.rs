@@ -219,13 +219,10 @@ impl Coordinator {
             Operation::Change(Change::TakeOver(it, _)) if !self.can_call(it.to).await => {
                 return Answer::Changed(Err("the new node cannot be called".into()));
             }
-            Operation::Change(change) => {
-                let too_early = version_gate::check(&change, &self.ledger.state.lock().roster).err();
-                match too_early.or(self.silent_destination(&change).await) {
-                    None => Command::Change(change),
-                    Some(reason) => return Answer::Changed(Err(reason)),
-                }
-            }
+            Operation::Change(change) => match self.silent_destination(&change).await {
+                None => Command::Change(change),
+                Some(reason) => return Answer::Changed(Err(reason)),
+            },
         };
         match self.consensus.propose(command).await {
             Ok(Applied::Answer(answer)) => answer,

@@ -1,9 +1,8 @@
 //! Keeps proposals of a later cluster version out of the log, where they would stop every member of an older build.
 
 use crate::proposal::{Intent, Proposal};
-use crate::roster::{Change, Roster};
 use epochal_compat::{ClusterVersion, version_of};
-use epochal_model::{ErrorKind, Order};
+use epochal_model::ErrorKind;
 
 /// The proposal as every member of a cluster at this version can read it, or else its refusal.
 pub(super) fn fit(mut proposal: Proposal, version: ClusterVersion) -> Proposal {
@@ -26,21 +25,6 @@ impl Proposal {
         if let Intent::Refuse(error) = &mut self.intent {
             error.kind = error.kind.at(version);
         }
-    }
-}
-
-/// Refuses an order while a cluster of version 6 is being raised, unless it is the one that ends that. The old build could not
-/// read it, and is the only one that serves until then.
-pub(super) fn check(change: &Change, roster: &Roster) -> Result<(), String> {
-    match change {
-        _ if roster.cluster_version != ClusterVersion::V6 => Ok(()),
-        Change::OrderFor(_, Order::FinishUpgrade) => roster.check_all_support(ClusterVersion::V7),
-        Change::OrderFor(..) => {
-            Err("a cluster of version 6 takes no order until all of its nodes have started on this build. \
-                 To remove one, start the others on the old build again"
-                .into())
-        }
-        _ => Ok(()),
     }
 }
 
@@ -107,21 +91,6 @@ mod tests {
         let missing = || Intent::Refuse(ErrorKind::ScriptMissing.because("no such script"));
         assert_eq!(refusal(missing(), ClusterVersion::V7), Some(ErrorKind::IllegalArgument));
         assert_eq!(refusal(missing(), ClusterVersion::V8), Some(ErrorKind::ScriptMissing));
-    }
-
-    #[test]
-    fn a_cluster_of_version_6_logs_no_order_but_one_that_raises_it() {
-        let mut roster = Roster::default();
-        roster.set_cluster_version(ClusterVersion::V6);
-        let (name, zone, address) = ("c2".into(), "c".into(), "c2:1".into());
-        let node = roster.enter(epochal_model::Member { name, zone, address, roles: Default::default() }, None, true);
-        let orders = [Order::Remove(vec!["c2".into()]), Order::FinishUpgrade];
-        let taken = |roster: &Roster| orders.clone().map(|it| check(&Change::OrderFor(1, it), roster).is_ok());
-        assert_eq!(taken(&roster), [false, false]);
-        roster.note_versions(node, epochal_compat::Supported::WHILE_RAISING);
-        assert_eq!(taken(&roster), [false, true]);
-        roster.set_cluster_version(ClusterVersion::V7);
-        assert_eq!(taken(&roster), [true, true]);
     }
 
     #[test]

@@ -1,6 +1,5 @@
 //! Searches inside a `flat_object`, whose terms are each a key and then a value.
 
-use epochal_compat::ClusterVersion;
 use epochal_model::{Field, FieldId, Query, Schema};
 use std::ops::Bound;
 
@@ -46,17 +45,8 @@ impl<'a> Key<'a> {
         Query::TermRange(self.field, within(lower, first), within(upper, beyond))
     }
 
-    /// Any of these. As in OpenSearch, the values of the keys below it count only for the whole. At epochs of cluster
-    /// version 7 they count for every key.
-    pub fn exists(self, version: ClusterVersion) -> Vec<Query> {
-        if self.rest.is_empty() {
-            return vec![Query::Exists(self.field)];
-        }
-        let mut queries = vec![self.range(Bound::Unbounded, Bound::Unbounded)];
-        if version < ClusterVersion::V8 {
-            let [dot, slash] = ['.', '/'].map(|next| format!("{}{next}", self.rest));
-            queries.push(Query::TermRange(self.field, Bound::Included(dot), Bound::Excluded(slash)));
-        }
-        queries
+    /// As in OpenSearch, the values of the keys below it count only for the whole.
+    pub fn exists(self) -> Query {
+        if self.rest.is_empty() { Query::Exists(self.field) } else { self.range(Bound::Unbounded, Bound::Unbounded) }
     }
 }

@@ -4,7 +4,6 @@ use super::Compiler;
 use super::leaves::is_searchable;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Area, DistanceMode, DistanceSort, FieldId, FieldKind, GeoPoint, Query, Schema};
 use epochal_source::parse_point;
 use serde_json::Value as Json;
@@ -64,9 +63,6 @@ impl Compiler<'_> {
     }
 
     pub(super) fn geo_polygon(&mut self, options: &mut Object) -> Result<Query> {
-        if self.meter.cluster_version < ClusterVersion::V8 {
-            return Err(Failure::illegal("[geo_polygon] needs cluster version 8; finish the upgrade first"));
-        }
         let mut count = 0;
         let query = self.within(options, |body| {
             let mut body = Object::new("geo_polygon", body)?;

@@ -5,7 +5,6 @@ use crate::date_math::{self, DateReader, End};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::json_tree::spelled;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query, Variety};
 use epochal_source::{Notation, normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
@@ -161,8 +160,7 @@ impl Compiler<'_> {
                 };
                 let range = first.zip(last).map(|(first, last)| first..=last).filter(|range| !range.is_empty());
                 // Only of dates does OpenSearch find out early that a range is empty.
-                let nothing = if self.meter.cluster_version < ClusterVersion::V8 { NO_CHOICE } else { Query::None };
-                range.map_or(nothing, |range| between(field, range))
+                range.map_or(Query::None, |range| between(field, range))
             }
             Searched::Number(field, kind) => {
                 let notation = Notation::from(self.schema.field(field)).with_date_format(format.as_deref())?;
@@ -188,7 +186,7 @@ impl Compiler<'_> {
             return Ok(self.constant(Query::Term(id, key.into())));
         }
         if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
-            return self.any_of(key.exists(self.meter.cluster_version));
+            return self.any_of(vec![key.exists()]);
         }
         let named = self.schema.find(&name);
         let is_meant = |field: &Field| match named {

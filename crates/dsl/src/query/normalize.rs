@@ -4,27 +4,21 @@ use super::leaves::Searched;
 use super::patterns::symbols;
 use super::{COPIES_OF_A_KEYWORD, Compiler};
 use crate::failure::{Failure, Result};
-use epochal_compat::ClusterVersion;
 use epochal_model::Symbol;
-use epochal_model::cost::CostMeter;
 use epochal_source::Analyzer;
 
 impl Compiler<'_> {
     /// Normalizes a text by the analyzer that the query names, or else by that of a text field. A keyword's own normalizer
     /// is left to [`Compiler::normalized`].
     pub(super) fn folded(&self, named: Option<&str>, name: &str, text: &str) -> Result<String> {
-        let is_of_version_7 = self.meter.cluster_version < ClusterVersion::V8;
         let named = named.filter(|analyzer| Analyzer::named(self.schema, analyzer).is_some());
         let analyzer = match (self.look_up(name), named) {
             (Ok(Searched::Text(field)), None) => Analyzer::name_for_searches(self.schema, self.schema.field(field)),
             (Ok(Searched::Text(_)), Some(named)) => named,
-            (Ok(Searched::Keyword(_) | Searched::Flat(_)), Some(named)) if !is_of_version_7 => named,
+            (Ok(Searched::Keyword(_) | Searched::Flat(_)), Some(named)) => named,
             _ => return Ok(text.into()),
         };
-        let folded = self.analyze(|cost| match is_of_version_7 {
-            true => Some(letter_by_letter(Analyzer::named(self.schema, analyzer)?, text, cost)),
-            false => self.normalizers.apply(analyzer, text, cost).ok(),
-        })?;
+        let folded = self.analyze(|cost| self.normalizers.apply(analyzer, text, cost).ok())?;
         let folded = folded.ok_or_else(|| too_costly(name))?;
         self.meter.spend(COPIES_OF_A_KEYWORD * folded.len().saturating_sub(text.len()))?;
         Ok(folded)
@@ -46,9 +40,6 @@ impl Compiler<'_> {
         normalize: impl Fn(&str) -> Result<String>,
     ) -> Result<Vec<Symbol>> {
         let normalize = |run: &str| self.meter.check_time().and_then(|()| normalize(run));
-        if self.meter.cluster_version < ClusterVersion::V8 {
-            return with_escapes_normalized(pattern, normalize);
-        }
         let mut normalized = String::new();
         while !pattern.is_empty() {
             let (run, rest) = pattern.split_at(pattern.find(['*', '?', '\\']).unwrap_or(pattern.len()));
@@ -65,27 +56,4 @@ impl Compiler<'_> {
 
 pub fn too_costly(name: &str) -> Failure {
     Failure::against_mapping(format!("a word is too costly for [{name}] to analyze"))
-}
-
-/// Epochs of cluster version 7 are searched in this way, which misses every rule that looks at two letters.
-fn letter_by_letter(analyzer: Analyzer, text: &str, cost: &CostMeter) -> String {
-    let alone = |letter: char| {
-        let mut word = None;
-        analyzer.tokens_within(letter.encode_utf8(&mut [0; 4]), cost, |token| word = Some(token.word.to_owned()));
-        word.unwrap_or_else(|| letter.to_lowercase().collect())
-    };
-    text.chars().take_while(|_| !cost.is_over()).map(alone).collect()
-}
-
-/// At epochs of cluster version 7, an escaped character is a letter like any other.
-fn with_escapes_normalized(pattern: &str, normalize: impl Fn(&str) -> Result<String>) -> Result<Vec<Symbol>> {
-    let mut normalized = Vec::new();
-    for run in symbols(pattern).chunk_by(|a, b| matches!((a, b), (Symbol::Just(_), Symbol::Just(_)))) {
-        let letters = run.iter().filter_map(|it| if let Symbol::Just(letter) = it { Some(letter) } else { None });
-        match run {
-            [Symbol::One | Symbol::Any] => normalized.push(run[0]),
-            _ => normalized.extend(normalize(&String::from_iter(letters))?.chars().map(Symbol::Just)),
-        }
-    }
-    Ok(normalized)
 }

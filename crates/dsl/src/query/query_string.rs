@@ -8,7 +8,6 @@ use super::tokens::{self, Token, malformed, unescaped};
 use super::{Compiler, boost, require_optional, with_boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Query, Symbol};
 
 impl Compiler<'_> {
@@ -106,8 +105,7 @@ impl<'a> Parser<'a, '_> {
                 } else {
                     match self.compiler.plain_words(self.settings, &place.fields, &text)? {
                         Some(Query::Bool(words)) => {
-                            starts_with_bool |=
-                                !may_be_joined && self.compiler.meter.cluster_version >= ClusterVersion::V8;
+                            starts_with_bool |= !may_be_joined;
                             clauses.extend(words.must.into_iter().chain(words.should).map(|word| (usual, word)));
                         }
                         query => clauses.extend(query.map(|query| (usual, query))),

@@ -79,7 +79,6 @@ impl Compiler<'_> {
     pub(super) fn function_score(&mut self, options: &mut Object) -> Result<Query> {
         let min_score = options.read("min_score", json::number)?.map(|min| min as f32);
         if self.within.is_some() {
-            self.require_version_8("function_score inside nested")?;
             min_score.map_or(Ok(()), |_| self.require_documents("min_score"))?;
         }
         self.min_scores += usize::from(min_score.is_some());

@@ -8,7 +8,6 @@ use super::text::{Fuzziness, Manner, Wanted, lengths_for};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, FieldId, Query};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -115,25 +114,15 @@ impl Compiler<'_> {
         fields: &Fields,
         text: &str,
     ) -> Result<Option<Query>> {
-        let is_of_version_7 = self.meter.cluster_version < ClusterVersion::V8;
         let query = self.across(fields, text.len(), |compiler, name| {
             let searched = compiler.look_up(name)?;
             let named =
                 settings.analyzer().filter(|_| syntax == Syntax::Simple || matches!(searched, Searched::Text(_)));
             match searched {
-                Searched::Text(_) if settings.analyzes_prefixes && is_of_version_7 => {
-                    let wanted = Wanted {
-                        manner: Manner::AsTyped,
-                        is_prefix: true,
-                        value: text.into(),
-                        ..settings.wanted.clone()
-                    };
-                    compiler.in_field(name, &wanted)
-                }
                 Searched::Text(field) if settings.analyzes_prefixes => {
                     compiler.analyzed_prefix(settings, syntax, field, text)
                 }
-                Searched::Keyword(field) if settings.analyzes_prefixes && named.is_some() && !is_of_version_7 => {
+                Searched::Keyword(field) if settings.analyzes_prefixes && named.is_some() => {
                     compiler.analyzed_prefix(settings, syntax, field, text)
                 }
                 _ => {
@@ -143,7 +132,7 @@ impl Compiler<'_> {
                 }
             }
         })?;
-        Ok(if syntax == Syntax::Lucene && !is_of_version_7 { self.unless_wordless(fields, query) } else { Some(query) })
+        Ok(if syntax == Syntax::Lucene { self.unless_wordless(fields, query) } else { Some(query) })
     }
 
     /// With `analyze_wildcard`, each word at the last position is a prefix, and the earlier ones are whole.
@@ -190,9 +179,6 @@ impl Compiler<'_> {
 
     /// Settles how many edits a word may have, by its length before it is normalized.
     pub(super) fn lengths_as_typed(&self, lengths: [usize; 2], word: &str) -> [usize; 2] {
-        if self.meter.cluster_version < ClusterVersion::V8 {
-            return lengths;
-        }
         let length = word.chars().count();
         lengths_for(lengths.iter().filter(|&&least| length >= least).count() as u32)
     }
@@ -216,8 +202,7 @@ impl Compiler<'_> {
 
     pub(super) fn patterned(&mut self, settings: &Settings, fields: &Fields, pattern: &str) -> Result<Query> {
         let named = settings.analyzer();
-        let overrides_normalizers =
-            named.is_some() && settings.analyzes_prefixes && self.meter.cluster_version >= ClusterVersion::V8;
+        let overrides_normalizers = named.is_some() && settings.analyzes_prefixes;
         self.across(fields, size_of::<char>() * pattern.len(), |compiler, name| {
             let searched = compiler.look_up(name)?;
             let symbols = compiler.normalized_pattern(pattern, |run| match searched {

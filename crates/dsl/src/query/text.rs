@@ -4,7 +4,6 @@ use super::leaves::Searched;
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Stretch, Symbol, Variety};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
@@ -224,9 +223,8 @@ impl<'a> Compiler<'a> {
         };
         let (last, earlier) = places.split_last().expect("a phrase has a word");
         let ends_in_one_gap = |shingle: &String| shingle.ends_with(' ') && !shingle.ends_with("  ");
-        let is_padded = self.meter.cluster_version >= ClusterVersion::V9
-            && wanted.analyzer.is_none()
-            && matches!(self.schema.field(*field).variety(), Some(Variety::Shingles(_)));
+        let is_padded =
+            wanted.analyzer.is_none() && matches!(self.schema.field(*field).variety(), Some(Variety::Shingles(_)));
         if !(is_padded && last.iter().any(|shingle| shingle.ends_with(' '))) {
             return Ok(query);
         }
@@ -301,7 +299,6 @@ impl<'a> Compiler<'a> {
     /// `None` if the text has too many words, or is too costly to analyze.
     fn stretches(&self, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Option<Vec<Stretch>>> {
         let purpose = match wanted.manner {
-            _ if self.meter.cluster_version < ClusterVersion::V8 => Purpose::Version7,
             Manner::Words | Manner::AsTyped => Purpose::Words,
             Manner::Phrase | Manner::PhraseAsTyped if wanted.slop > 0 => Purpose::SloppyPhrase,
             Manner::Phrase | Manner::PhraseAsTyped => Purpose::Phrase,
@@ -383,8 +380,7 @@ impl<'a> Compiler<'a> {
     /// With synonyms of several words, each way to read the text is a phrase of its own.
     fn loose_phrase(&mut self, field: FieldId, stretches: &[Stretch], wanted: &Wanted) -> Result<Query> {
         let mut ways: Vec<Vec<Vec<String>>> = vec![Vec::new()];
-        let may_share_positions =
-            wanted.slop > 0 && self.meter.is_at_version_9() && stretches.iter().any(has_several_words);
+        let may_share_positions = wanted.slop > 0 && stretches.iter().any(has_several_words);
         for stretch in stretches {
             // At one place, a word that recurs would keep its synonyms off that other word's position too.
             let recurs = |word: &String| {
@@ -412,8 +408,7 @@ impl<'a> Compiler<'a> {
                 )));
             }
         }
-        let most = if self.meter.cluster_version < ClusterVersion::V9 { MAX_CLAUSES } else { usize::MAX };
-        let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions.min(most));
+        let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions);
         // Clients give a huge number to mean all, and few prefixes have so many words.
         self.add_expansions(ways.len() * completions.unwrap_or(0).min(MAX_CLAUSES))?;
         let phrase = |mut places: Vec<Vec<String>>| {

@@ -3,7 +3,6 @@ use super::{Compiler, boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::lookups::{LookedUp, Lookup, Lookups};
-use epochal_compat::ClusterVersion;
 use epochal_model::{
     BoostMode, Feature, Field, FieldId, FieldOption, Function, FunctionScore, Query, Rise, Variety, WeightedFunction,
     feature,
@@ -79,7 +78,6 @@ impl Compiler<'_> {
     /// Scores 1 at the origin, and a half at the pivot's distance.
     pub(super) fn distance_feature(&mut self, options: &mut Object) -> Result<Query> {
         self.require_documents("distance_feature")?;
-        self.require_version_8("distance_feature")?;
         let name = json::string("field", options.require("field")?)?;
         let (origin, pivot) = (options.require("origin")?, options.require("pivot")?);
         let Some((id, field)) = self.schema.find(&name).filter(|_| self.is_in_scope(&name)) else {
@@ -116,7 +114,7 @@ impl Compiler<'_> {
         find: impl Fn(&mut Self, FieldId, &str, bool) -> Result<Query>,
     ) -> Result<Query> {
         let fields = self.schema.shingle_fields(self.schema.field(field));
-        if fields.is_empty() || self.meter.cluster_version < ClusterVersion::V9 {
+        if fields.is_empty() {
             return find(self, field, prefix, false);
         }
         self.meter.spend(2 * fields.len() * super::COPIES_OF_A_KEYWORD * prefix.len())?;
@@ -177,14 +175,5 @@ impl Compiler<'_> {
         lookups
             .ask(lookup)
             .map_err(|()| Failure::illegal(format!("a search may have {what} at most {} times", Lookups::MAX)))
-    }
-
-    pub(super) fn require_version_8(&self, what: &str) -> Result<()> {
-        match self.meter.cluster_version < ClusterVersion::V8 {
-            true => {
-                Err(Failure::illegal(format!("[{what}] needs cluster version 8: finish the cluster's upgrade first")))
-            }
-            false => Ok(()),
-        }
     }
 }

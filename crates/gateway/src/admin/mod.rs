@@ -127,7 +127,6 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<(), Error> {
         let due = self.due(terms.key, timeout);
-        self.check_has_fills(timeout).await?;
         self.0.define(Intent::CreateToFill(name.into(), sharding, schema, fill.into()), terms, &due).await.map(drop)
     }
 
@@ -139,16 +138,7 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<(), Error> {
         let due = self.due(key, timeout);
-        self.check_has_fills(timeout).await?;
         self.0.decide_once(Intent::ChangeFills(change), Limits::Enforced, &due).await.map(drop)
-    }
-
-    /// Fails until the cluster has the version that knows fills.
-    pub async fn check_has_fills(&self, timeout: Duration) -> Result<(), Error> {
-        let has_fills = self.0.is_at(ClusterVersion::V8, deadline(timeout)).await?;
-        let reason =
-            "fills need cluster version 8; until the upgrade is finished, GET /_alias/~~~* lists unfinished indexes";
-        if has_fills { Ok(()) } else { Err(ErrorKind::IllegalArgument.because(reason)) }
     }
 
     /// Adds to the mapping of the index that takes the writes to a name. `change` is given the present mapping.
@@ -179,14 +169,11 @@ impl Gateway {
     pub async fn change_settings(
         &self,
         indexes: Vec<IndexId>,
-        mut change: SettingsChange,
+        change: SettingsChange,
         terms: Terms,
         timeout: Duration,
     ) -> Result<(), Error> {
         let due = self.due(terms.key, timeout);
-        if !self.is_at(ClusterVersion::V9, timeout).await? {
-            change.chosen_at.0 = None;
-        }
         self.0.define(Intent::ChangeSettings(indexes, change), terms, &due).await.map(drop)
     }
 
@@ -198,8 +185,6 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<(), Error> {
         let due = self.due(key, timeout);
-        let is_upgraded = self.0.is_at(ClusterVersion::V8, due.by).await?;
-        let changes = if is_upgraded { changes } else { AliasChange::for_version_7(changes)? };
         self.0.decide_once(Intent::ChangeAliases(changes), Limits::Enforced, &due).await.map(drop)
     }
 
@@ -222,8 +207,7 @@ impl Gateway {
 
     /// Refuses the templates and the scripts of a backup, unless all of them could be restored now.
     pub async fn check_global_state(&self, saved: &crate::GlobalState, timeout: Duration) -> Result<(), Error> {
-        let version =
-            if self.is_at(ClusterVersion::V9, timeout).await? { ClusterVersion::V9 } else { ClusterVersion::V8 };
+        let version = self.0.coordinator.roster().cluster_version;
         let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
         let restored = view.catalog.global_state_with(saved, version)?;
         let [old, new] =
@@ -378,12 +362,6 @@ impl Shared {
     /// Like [`Shared::decide`], but all copies of a request that has a key get the outcome of the first.
     pub(crate) async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
-        if let Some(feature) = what_needs_version_9(&intent)
-            && !self.is_at(ClusterVersion::V9, by).await?
-        {
-            let reason = format!("{feature} needs cluster version 9; finish the upgrade first");
-            return Err(ErrorKind::IllegalArgument.because(reason));
-        }
         let key = due.patience.as_ref().map(|it| it.key);
         match (intent, key) {
             (Intent::Refuse(error), None) => Err(error),
@@ -392,17 +370,8 @@ impl Shared {
                 if key.is_some() && due.patience.as_ref().is_some_and(|it| !it.lasts(self, time)) {
                     return Err(too_late());
                 }
-                let fence = due.fence.as_deref().map(|&key| KeyUse::UnlessClaimed(self.as_known(key)));
-                self.propose_at(
-                    time,
-                    intent,
-                    limits,
-                    key.map(|key| KeyUse::Claim(self.as_known(key))).or(fence),
-                    None,
-                    by,
-                )
-                .await?
-                .outcome
+                let fence = due.fence.as_deref().map(|&key| KeyUse::UnlessClaimed(key));
+                self.propose_at(time, intent, limits, key.map(KeyUse::Claim).or(fence), None, by).await?.outcome
             }
         }
     }
@@ -443,7 +412,7 @@ impl Shared {
                 intent,
                 limits: Since(limits),
                 key: Since(key.map(Box::new)),
-                needed_by: Since(needed_by.filter(|_| self.coordinator.roster().cluster_version >= ClusterVersion::V9)),
+                needed_by: Since(needed_by),
             };
             match self.coordinator.propose(proposal, deadline).await {
                 Ok(Verdict::Decided(decision)) => {
@@ -456,24 +425,6 @@ impl Shared {
                 Err(Unanswered::Unknown) => Err(outcome_unknown()),
             }
         })
-    }
-}
-
-/// The part of a definition that an older gateway would not obey.
-fn what_needs_version_9(intent: &Intent) -> Option<&'static str> {
-    let of_alias = |alias: &Alias| alias.has_routing().then_some("the [routing] of an alias");
-    let of_index = |schema: &Schema, aliases: &[Alias]| {
-        schema.is_closed().then_some("a closed index").or_else(|| aliases.iter().find_map(of_alias))
-    };
-    match intent {
-        Intent::CreateIndex(_, _, schema, aliases) => of_index(schema, aliases),
-        Intent::CreateToFill(_, _, schema, fill) => of_index(schema, &fill.aliases),
-        Intent::PutTemplate { template, .. } => of_index(&template.schema, &template.aliases),
-        Intent::ChangeSettings(_, change) => change.settings.get(Schema::CLOSED)?.as_ref().map(|_| "closing an index"),
-        Intent::ChangeAliases(changes) => changes
-            .iter()
-            .find_map(|change| if let AliasChange::Add(_, alias) = change { of_alias(alias) } else { None }),
-        _ => None,
     }
 }
 

@@ -15,9 +15,6 @@ impl Gateway {
     /// The same, but a conflict once the roster is past a [version](Gateway::roster_version), if only by this very order.
     pub async fn order_for(&self, roster_version: Option<u64>, order: Order, timeout: Duration) -> Result<(), Error> {
         let by = deadline(timeout);
-        if matches!(order, Order::Evacuate(_) | Order::EndEvacuation(_)) {
-            self.require_version_8("an evacuation", timeout).await?;
-        }
         match self.0.coordinator.order(order, roster_version, by).await {
             Ok(Err(reason)) if roster_version.is_some_and(|version| version < self.roster_version()) => {
                 Err(ErrorKind::VersionConflict.because(reason))

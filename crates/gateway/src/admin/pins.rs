@@ -3,7 +3,7 @@
 use super::outcome_unknown;
 use crate::read::HOUSEKEEPING_TIMEOUT;
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{Intent, Outcome, UNCLAIMED_PIN_LIFE};
 use epochal_model::{Application, Error, ErrorKind, IndexId, WallTime};
 use std::{sync::Arc, time::Duration};
@@ -18,8 +18,6 @@ pub(crate) const MAX_REFUSED_OPENINGS: usize = 32;
 pub struct PinPurpose {
     /// The one whose share it counts against.
     pub application: Application,
-    /// How a scroll is sliced.
-    pub slices: crate::OldSlices,
     /// Whether it is that of a write by a query.
     pub chooses_writes: bool,
 }
@@ -55,24 +53,22 @@ impl Gateway {
     }
 
     /// The same for any purpose. A scroll's other indexes stay readable even if they are deleted. Without any, it is for whichever there
-    /// are in that epoch, and outlives them. For that, the cluster must be at version 8.
+    /// are in that epoch, and outlives them.
     pub async fn open_pin_for(
         &self,
-        PinPurpose { application, slices, chooses_writes }: PinPurpose,
+        PinPurpose { application, chooses_writes }: PinPurpose,
         indexes: Option<(&str, Vec<IndexId>)>,
         now: WallTime,
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
         let (began, by) = (Instant::now(), deadline(timeout));
-        let has_share = !application.may_be(Application::named(Application::DEFAULT_NAME))
-            && self.0.is_at(ClusterVersion::V9, by).await?;
+        let has_share = !application.may_be(Application::named(Application::DEFAULT_NAME));
         let holder = Since(has_share.then_some(application));
-        let token = Pin::token(slices.token(self.0.host.random()), chooses_writes);
+        let token = Pin::token(crate::slices::token(self.0.host.random()), chooses_writes);
         let intent = match indexes {
             Some((index, others)) => {
-                let others =
-                    Since((self.0.coordinator.roster().cluster_version >= ClusterVersion::V9).then_some(others));
+                let others = Since(Some(others));
                 Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others, holder }
             }
             None => Intent::OpenScroll { keep_alive, token, now, holder },
@@ -171,12 +167,7 @@ impl Gateway {
     pub async fn pins(&self, timeout: Duration) -> Result<Vec<PinInfo>, Error> {
         let by = deadline(timeout);
         let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        let mut pins = Vec::new();
-        for info in view.catalog.pins.iter().filter(|info| info.is_clients() && info.pin.epoch <= view.epoch) {
-            let opened = timeout_at(by, self.0.opening_of(info, view.epoch)).await.map_err(|_| no_majority())?;
-            pins.push(PinInfo { opened: Since(opened), ..*info });
-        }
-        Ok(pins)
+        Ok(view.catalog.pins.iter().filter(|info| info.is_clients() && info.pin.epoch <= view.epoch).copied().collect())
     }
 }
 

@@ -3,7 +3,6 @@
 use super::work::TakeWork;
 use super::{PATIENCE, WriteRates};
 use crate::{Gateway, Shared};
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::Intent;
 use epochal_heat::Heat;
 use epochal_model::{ErrorKind, Index, IndexId, ReplicaSet, Seq};
@@ -85,9 +84,7 @@ impl Watched {
         });
         let placements = self.heat.advise(index).into_iter().map(|(term, pieces)| async move {
             tracing::info!("placing {term:?} of [{}] on shards {pieces:?}", index.name);
-            let is_covered =
-                index.is_word(term.as_bytes()) && gateway.0.coordinator.roster().cluster_version >= ClusterVersion::V8;
-            let intent = if is_covered { Intent::PlaceUnmarked } else { Intent::PlaceTerm };
+            let intent = if index.is_word(term.as_bytes()) { Intent::PlaceUnmarked } else { Intent::PlaceTerm };
             let placed = gateway.0.decide(intent(index.id, term, pieces), crate::deadline(super::TIMEOUT)).await;
             placed.inspect_err(|error| tracing::info!("a term stays where it is for now: {error}")).err()
         });

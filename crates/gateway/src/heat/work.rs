@@ -55,7 +55,6 @@ impl Work {
         }
     }
 
-    /// Not before cluster version 8.
     pub fn note_filters(&self, index: &Index, query: &Query) {
         keywords_without_columns(index, query, &mut |term| {
             self.0.lock().entry(index.id).and_modify(|work| work.recent.filter(term));

@@ -43,11 +43,8 @@ impl Reader {
         self.attempt.scripts.get_or_init(|| self.catalog.scripts_at(self.epoch))
     }
 
-    /// What has happened after an epoch, with all that this reader knows of. None of it is kept before cluster version 9.
+    /// What has happened after an epoch, with all that this reader knows of.
     pub async fn history_after(&self, after: Epoch) -> crate::RecentHistory {
-        if self.cluster_version() < epochal_compat::ClusterVersion::V9 {
-            return Default::default();
-        }
         self.gateway.coordinator.history_after(after, self.epoch, self.catalog.version).await
     }
 
@@ -67,7 +64,7 @@ impl Reader {
         self.scan_between(index, partition, (from, None), None).await
     }
 
-    /// The same with a smaller page, for a copy that is to take the index's place. From cluster version 9, it also has the
+    /// The same with a smaller page, for a copy that is to take the index's place. It also has the
     /// deletes whose versions are still remembered, as documents without a source.
     pub async fn scan_to_mirror(
         &self,
@@ -78,7 +75,7 @@ impl Reader {
         max_bytes: usize,
     ) -> Result<Page, Error> {
         self.require_all_documents("a scan")?;
-        let to_mirror = Since((self.cluster_version() >= epochal_compat::ClusterVersion::V9).then_some(written_by));
+        let to_mirror = Since(Some(written_by));
         let (max_bytes, below) = (Since(Some(max_bytes)), Since(None));
         let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, to_mirror };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await

@@ -50,8 +50,6 @@ impl Reader {
         routing: Option<&str>,
         filter: &SourceFilter,
     ) -> Result<Option<Bytes>, Error> {
-        // An older gateway ignores it.
-        let routing = routing.filter(|_| self.cluster_version() >= epochal_compat::ClusterVersion::V9);
         let routing = self.routing(name, index, routing)?;
         let found = self.get_as_shown(index, &[id.into()], filter).await?.pop().flatten();
         Ok(found.filter(|it| routing.is_none() || it.is_reached_by(routing)).and_then(|it| it.source))

@@ -154,7 +154,6 @@ enum Kind {
         /// What the pin was opened on.
         index: Option<IndexId>,
         opened: Option<WallTime>,
-        is_of_version_6: bool,
         /// The epoch that a read without the pin would have had.
         watermark: Epoch,
     },
@@ -194,30 +193,6 @@ impl Gateway {
                 None => self.read_newest(options.min_epoch, resources, &body).await,
             }
         };
-        self.in_time(options, resources, pin!(read)).await
-    }
-
-    /// Like a read under a pin, at a confirmed epoch that has none. Once that is collected, the pin is said to be missing.
-    pub async fn read_unpinned<T, F: Future<Output = Result<T, Error>> + Send>(
-        &self,
-        account: &Account,
-        epoch: Epoch,
-        timeout: Duration,
-        body: impl Fn(Reader) -> F + Send + Sync,
-    ) -> Result<Read<T>, Error> {
-        let progress = &Mutex::new(Progress::new());
-        let resources = self.resources(account, progress, timeout);
-        let read = async {
-            let ticket = self.ticket()?;
-            let view = self.0.watermarks.fresh().await?;
-            if !(view.catalog.complete_from..=view.epoch).contains(&epoch) {
-                return Err(pin_missing());
-            }
-            let kind = Kind::Pinned { index: None, opened: None, is_of_version_6: false, watermark: view.epoch };
-            let value = self.run(ticket, resources, &view, epoch, kind, body).await.map_err(|_| pin_missing())??;
-            Ok(Read::fresh(epoch, value))
-        };
-        let options = ReadOptions { min_epoch: None, pin: None, timeout };
         self.in_time(options, resources, pin!(read)).await
     }
 
@@ -291,9 +266,7 @@ impl Gateway {
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(pin_missing)?;
         let keep_alive = keep_alive.unwrap_or(info.keep_alive);
         let renewal = self.0.renew(pin, keep_alive, deadline);
-        let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
-        let opened = self.0.opening_of(info, view.epoch).await;
-        let kind = Kind::Pinned { index: info.index, opened, is_of_version_6, watermark: view.epoch };
+        let kind = Kind::Pinned { index: info.index, opened: info.opened.0, watermark: view.epoch };
         let (open, value) = tokio::select! {
             biased;
             both = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)) => both,
@@ -432,10 +405,7 @@ impl Reader {
 
     /// The version of its epoch, by whose rules it searches. So an upgrade changes no answer at an earlier epoch.
     pub fn cluster_version(&self) -> ClusterVersion {
-        match self.kind {
-            Kind::Pinned { is_of_version_6: true, .. } => ClusterVersion::V6,
-            _ => self.catalog.cluster_version_at(self.epoch),
-        }
+        self.catalog.cluster_version_at(self.epoch)
     }
 
     /// What the read's memory is charged to. Documents and the results of searches are charged as they arrive.
@@ -515,22 +485,13 @@ impl Reader {
         self.catalog.unfinished_at(self.epoch)
     }
 
-    /// The reserved names that a backup keeps. Before cluster version 9, a restore could not put them back.
+    /// The reserved names that a backup keeps.
     pub fn reservations(&self) -> epochal_model::Reservations {
-        if self.cluster_version() >= ClusterVersion::V9 {
-            self.catalog.reservations_at(self.epoch)
-        } else {
-            Default::default()
-        }
+        self.catalog.reservations_at(self.epoch)
     }
 
     pub(crate) fn has_index(&self, id: IndexId) -> bool {
         self.catalog.indexes_at(self.epoch).any(|index| index.id == id)
-    }
-
-    /// Whether an index of its epoch is known to have been deleted at a later one.
-    pub fn is_deleted_since(&self, id: IndexId) -> bool {
-        self.catalog.current().all(|index| index.id != id)
     }
 
     /// Whether an index was made after an epoch.
@@ -538,7 +499,7 @@ impl Reader {
         self.catalog.is_newer(id, epoch)
     }
 
-    /// Whether a request has changed an index's mapping after an epoch of cluster version 9.
+    /// Whether a request has changed an index's mapping after an epoch.
     pub fn was_remapped_after(&self, id: IndexId, epoch: Epoch) -> bool {
         self.catalog.was_remapped_after(id, epoch)
     }

@@ -2,7 +2,6 @@
 
 use super::groups::IndexAtEpoch;
 use super::{Reader, metering};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Error, Found, Fuzzy, Hit, Index, Query, Search, Seq, Term};
 use epochal_search::{Profile, Spelling, Watched};
 use futures::future::BoxFuture;
@@ -14,9 +13,7 @@ impl Reader {
         Box::pin(async move {
             let search = &*self.within_sight(index, search)?;
             self.check_revealed(index)?;
-            if self.cluster_version() >= ClusterVersion::V8 {
-                self.gateway.work.note_filters(index, &search.query);
-            }
+            self.gateway.work.note_filters(index, &search.query);
             let groups = IndexAtEpoch::new(self, index, Some(search));
             let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
             self.keep(found.map_err(|error| self.without_secrets(error))?)

@@ -4,12 +4,11 @@
 //! built on one holds to it, without knowing of it.
 use super::Reader;
 use crate::{Gateway, deadline, no_majority};
-use epochal_compat::ClusterVersion;
 use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, IdempotencyKey, Index, Query, Search, SortBy, SortKey};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 /// Compiles the JSON of a filter for an index, at a reader's epoch.
 pub type CompileFilter = fn(&Reader, &Index, &str) -> Result<Query, Error>;
@@ -46,13 +45,7 @@ impl Gateway {
         once: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let by = deadline(timeout);
-        if !self.0.is_at(ClusterVersion::V8, by).await? {
-            let reason = "keys cannot be added until the upgrade to cluster version 8 is finished";
-            return Err(ErrorKind::IllegalArgument.because(reason));
-        }
-        let left = by.saturating_duration_since(Instant::now());
-        self.change(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), once, left).await
+        self.change(epochal_coordinator::Intent::ChangeKey(name, key.map(Arc::new)), once, timeout).await
     }
 
     /// The key that it is limited to.

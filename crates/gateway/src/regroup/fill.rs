@@ -23,7 +23,7 @@ pub(super) async fn run(gateway: &Gateway) {
         for index in view.catalog.current() {
             let Some(regrouping) = index.regrouping else { continue };
             let key = (index.id, regrouping.from);
-            let Ok(mut unfinished) = earlier.remove(&key).map_or_else(|| Unfinished::from(gateway, 0), Ok) else {
+            let Ok(mut unfinished) = earlier.remove(&key).map_or_else(|| Unfinished::all(gateway), Ok) else {
                 continue;
             };
             if let Err(error) = fill(gateway, index, regrouping, &mut unfinished, &mut pace).await {
@@ -43,8 +43,8 @@ async fn fill(
     pace: &mut DiskPace,
 ) -> Result<(), Error> {
     let old = Old { below: regrouping.from, since: regrouping.since, groups: regrouping.to.count };
-    reissue_old(gateway, index, old, unfinished, pace, None).await?;
-    if unfinished.first().is_some() {
+    reissue_old(gateway, index, old, unfinished, pace).await?;
+    if !unfinished.is_empty() {
         return Err(ErrorKind::DisksFull.because("the disks have no room to spare"));
     }
     gateway.0.decide(Intent::SwitchGroups(index.id, regrouping.to), deadline(TIMEOUT)).await?;

@@ -5,12 +5,10 @@
 //! proposal, and the coordinator knows what is unfinished.
 //!
 //! - [`watch`] decides when to begin.
-//! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
+//! - [`fill`] has [`reissue`] write each index's documents into the new groups, and has its searches switched to them.
 //! - [`transfer`] has the documents sent to the new partitions.
-//! - [`convert`] likewise reissues the documents from before an upgrade. Both use [`reissue`].
-//! - [`duty_cycle`] keeps them all from taking too much time, and [`disk_pace`] from taking too much room.
+//! - [`duty_cycle`] keeps both from taking too much time, and [`disk_pace`] from taking too much room.
 
-mod convert;
 mod disk_pace;
 mod duty_cycle;
 mod fill;
@@ -41,6 +39,6 @@ impl Gateway {
     }
 
     pub(crate) async fn tend_sets(&self) {
-        futures::future::join4(watch::run(self), fill::run(self), convert::run(self), transfer::run(self)).await;
+        futures::future::join3(watch::run(self), fill::run(self), transfer::run(self)).await;
     }
 }

@@ -32,29 +32,27 @@ pub(super) struct Old {
 pub(super) struct Unfinished(BTreeMap<PartitionId, Seq>);
 
 impl Unfinished {
-    /// All of them, from a seq on.
-    pub fn from(gateway: &Gateway, seq: Seq) -> Result<Unfinished, Error> {
+    /// All of them, from their beginnings.
+    pub fn all(gateway: &Gateway) -> Result<Unfinished, Error> {
         let partitions = gateway.0.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
-        Ok(Unfinished(partitions.ids().map(|partition| (partition, seq)).collect()))
+        Ok(Unfinished(partitions.ids().map(|partition| (partition, 0)).collect()))
     }
 
-    /// The seq below which none has any, unless all are finished.
-    pub fn first(&self) -> Option<Seq> {
-        self.0.values().copied().min()
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
-/// Goes on until none is left, or `until` some time, or until the disks have no more room to spare.
+/// Goes on until none is left, or until the disks have no more room to spare.
 pub(super) async fn reissue_old(
     gateway: &Gateway,
     index: &Index,
     old: Old,
     Unfinished(unfinished): &mut Unfinished,
     pace: &mut DiskPace,
-    until: Option<Instant>,
 ) -> Result<(), Error> {
     let mut duty_cycle = DutyCycle::default();
-    while !unfinished.is_empty() && until.is_none_or(|until| Instant::now() < until) {
+    while !unfinished.is_empty() {
         let wanted = BATCH_FOR_A_GROUP * usize::from(old.groups);
         let Some(allowed) = pace.allow(gateway, wanted).await else { break };
         let began = Instant::now();

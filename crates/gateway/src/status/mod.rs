@@ -20,7 +20,7 @@ use epochal_model::{
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use room::{obstacle_to_converting, obstacle_to_reissuing};
+use room::obstacle_to_reissuing;
 use serde::{Deserialize, Serialize};
 use shards::Indexes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,7 +103,7 @@ impl Gateway {
         let gateway = &*self.0;
         let known = gateway.coordinator.roster();
         let healths = self.all_healths(&known);
-        let ((overviews, mut healths), Indexes { shards, has_all_shards, split_terms, groups, converting }) =
+        let ((overviews, mut healths), Indexes { shards, has_all_shards, split_terms, groups }) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
         // After a pause or a cut, it is the overviews that bring the roster up to date.
         let roster = gateway.coordinator.roster();
@@ -189,8 +189,6 @@ impl Gateway {
             wanted_groups: roster.wanted_groups(),
             regrouping_obstacle: obstacle_to_reissuing(&roster, &healths).filter(|_| !regrouping.is_empty()),
             regrouping,
-            conversion_obstacle: obstacle_to_converting(&roster, &healths).filter(|_| !converting.is_empty()),
-            converting,
             policy: roster.policy,
             progress,
             shards,

@@ -9,12 +9,6 @@ use std::collections::BTreeMap;
 type Healths = BTreeMap<NodeId, Health>;
 
 impl Gateway {
-    /// See [`Status::conversion_obstacle`](epochal_model::Status::conversion_obstacle).
-    pub(crate) async fn obstacle_to_converting(&self) -> Option<String> {
-        let roster = self.0.coordinator.roster();
-        obstacle_to_converting(&roster, &self.all_healths(&roster).await)
-    }
-
     /// The least that any node's disk can spare, or `None` if one has nothing. With `may_fill_a_zone`, that leaves out the zone of
     /// such a disk, as long as the cluster can do without it.
     pub(crate) async fn spare_room(&self, may_fill_a_zone: bool) -> Option<u64> {
@@ -52,10 +46,4 @@ fn without_room<'a>(roster: &'a Roster, healths: &Healths) -> Option<&'a Member>
 
 pub(super) fn obstacle_to_reissuing(roster: &Roster, healths: &Healths) -> Option<String> {
     without_room(roster, healths).map(|Member { name, .. }| format!("{name} has too little room on its disk"))
-}
-
-pub(super) fn obstacle_to_converting(roster: &Roster, healths: &Healths) -> Option<String> {
-    let mut behind = healths.iter().filter(|(_, health)| health.state == NodeState::CatchingUp);
-    obstacle_to_reissuing(roster, healths)
-        .or_else(|| behind.find_map(|(&node, _)| Some(format!("{} is catching up", roster.present(node)?.name))))
 }

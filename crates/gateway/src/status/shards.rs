@@ -20,7 +20,6 @@ pub(super) struct Indexes {
     pub split_terms: Vec<SplitStatus>,
     /// Those that each index is searched in.
     pub groups: Vec<(String, Grouping)>,
-    pub converting: Vec<(String, u8)>,
 }
 
 impl Shared {
@@ -57,8 +56,7 @@ impl Shared {
         let groups = view.catalog.indexes_at(view.epoch).map(|index| (index.name.clone(), index.groups));
         let has_all_shards =
             shards.len() == view.catalog.indexes_at(view.epoch).map(|index| index.shards as usize).sum::<usize>();
-        let converting = view.catalog.conversions().map(|(index, it)| (index.name.clone(), it.percent())).collect();
-        Indexes { shards, has_all_shards, split_terms: splits, groups: groups.collect(), converting }
+        Indexes { shards, has_all_shards, split_terms: splits, groups: groups.collect() }
     }
 
     async fn postings_read(&self) -> BTreeMap<(IndexId, u32), u64> {

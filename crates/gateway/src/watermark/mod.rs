@@ -396,10 +396,7 @@ impl Watermarks {
             }
             // If this round was held up for seconds, the catalog may be too new to know the epoch's indexes.
             let heard = self.heard.lock().clone();
-            // A cluster of an older version has yet to be raised, and until then this build serves nothing.
-            let roster = self.coordinator.roster();
-            let can_serve = roster.layout.is_some() && roster.cluster_version >= self.host.versions().oldest;
-            if can_serve && heard.catalog.complete_from <= epoch {
+            if self.coordinator.roster().layout.is_some() && heard.catalog.complete_from <= epoch {
                 return Heard { epoch, ..heard };
             }
             sleep(TICK).await;

@@ -11,7 +11,7 @@ use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
 use crate::write::teams::Shares;
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{
     Decision, Grounds, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Sender, Share,
     Target, Unanswered, Verdict,
@@ -69,7 +69,6 @@ struct Sliced {
     after: Epoch,
     id: ProposalId,
     deadline: LogTime,
-    version: ClusterVersion,
     partitions: Partitioning,
     slices: BTreeMap<PartitionId, Bytes>,
     shares: Vec<Share>,
@@ -422,20 +421,19 @@ impl BatchTask {
             return Err(not_sealed().into());
         }
         let partitions = self.gateway.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
-        let version = self.gateway.coordinator.roster().cluster_version;
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         let mut allowance = 0;
         for (request, number) in self.requests.iter().zip(0..) {
-            let keep = request.key().map(|key| Keep { key: key.at(version).of_results(), id_seed: request.id_seed });
+            let keep = request.key().map(|key| Keep { key: key.of_results(), id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
-                let item = request.item(write, position, version);
+                let item = request.item(write, position);
                 let partition = partitions.partition_of(Slot::of(&item.id));
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
-            let grants = request.grants(&items, partitions, version, &self.gateway);
+            let grants = request.grants(&items, partitions, &self.gateway);
             for ((partition, items), grant) in items.into_iter().zip(grants) {
                 let prepaid =
                     items.iter().filter_map(|item| Some(item.extras.as_ref()?.prepaid.0.as_ref()?.cost)).sum();
@@ -458,7 +456,6 @@ impl BatchTask {
             id: self.gateway.new_id(),
             allowance,
             deadline: proposal_deadline(view.time),
-            version,
             after: view.epoch,
             uploads: Uploads::default(),
             partitions,
@@ -561,7 +558,7 @@ impl BatchTask {
         let numbered = || self.requests.iter().zip(0..);
         let withdrawn = Vec::from_iter(numbered().filter(|(request, _)| !request.claim.propose()).map(|(_, it)| it));
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
-        let keys = keyed.filter_map(|(request, number)| Some((number, request.key()?.at(sliced.version)))).collect();
+        let keys = keyed.filter_map(|(request, number)| Some((number, request.key()?))).collect();
         let requests = self.requests.len() as u32;
         let shares = sliced.shares.clone();
         let grounds = self.requests.iter().filter_map(|request| request.targets.grounds.clone()).reduce(Grounds::and);
@@ -578,7 +575,7 @@ impl BatchTask {
             withdrawn,
             second_try: Since(self.requests[0].second_try()),
             grounds: Since(grounds),
-            footprint: Since((sliced.version >= ClusterVersion::V9).then(|| footprint_of(&self.requests))),
+            footprint: Since(Some(footprint_of(&self.requests))),
             contestant: Since(self.contestant()),
             growth: Since(growth),
         };
@@ -662,25 +659,24 @@ impl Request {
         &self,
         items: &BTreeMap<PartitionId, Vec<Item>>,
         partitions: Partitioning,
-        version: ClusterVersion,
         gateway: &Shared,
     ) -> Vec<Grant> {
         if let Some(grant) = self.which_try.grant(gateway.host.memory()) {
             return items.values().map(|items| if items[0].position == 0 { grant } else { Grant::default() }).collect();
         }
         let load = |items: &Vec<Item>| items.iter().map(|item| item.action.bytes()).fold(Load::default(), Load::and);
-        gateway.grants(&Vec::from_iter(items.values().map(load)), self.targets.estimate, partitions, version)
+        gateway.grants(&Vec::from_iter(items.values().map(load)), self.targets.estimate, partitions)
     }
 
     fn key(&self) -> Option<IdempotencyKey> {
         self.keyed.as_ref().map(|keyed| keyed.key)
     }
 
-    fn item(&self, write: &Write, position: u32, version: ClusterVersion) -> Item {
+    fn item(&self, write: &Write, position: u32) -> Item {
         let found = self.targets.by_name.get(&write.index);
         let aliased = found.and_then(|(_, aliased)| aliased.clone());
         let (index, action) = match self.targets.refusals.get(&position) {
-            Some(error) => (RESULTS, Action::Refuse(error.clone().at(version))),
+            Some(error) => (RESULTS, Action::Refuse(error.clone())),
             None => (self.targets.by_name[&write.index].0.index, write.action.clone()),
         };
         let mut action = match action {

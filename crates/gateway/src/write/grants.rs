@@ -1,7 +1,6 @@
 //! What a request's first try may spend at each partition, and how much of that is set aside for the writes that bring fields.
 
 use crate::Shared;
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{self, Estimate, Grant, Portion};
 use epochal_model::{
     ColumnId, Error, ErrorKind, Index, IndexId, PartitionId, Partitioning, Prepaid, Schema, Slot, Write,
@@ -30,19 +29,13 @@ impl Load {
 
 impl Shared {
     /// One for each load.
-    pub(super) fn grants(
-        &self,
-        loads: &[Load],
-        estimate: Estimate,
-        partitions: Partitioning,
-        version: ClusterVersion,
-    ) -> Vec<Grant> {
+    pub(super) fn grants(&self, loads: &[Load], estimate: Estimate, partitions: Partitioning) -> Vec<Grant> {
         let portions = Vec::from_iter(loads.iter().map(|&Load { items, bytes, .. }| Portion { items, bytes }));
         let (memory, threads) = (self.host.memory(), self.host.parallelism());
         let mut grants = Vec::from_iter(cost::grants_by(estimate, &portions, partitions.count.into(), memory, threads));
         let largest = loads.iter().map(|load| load.largest);
         let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
-        if let Some((_, place)) = outliers.max().filter(|_| version >= ClusterVersion::V8) {
+        if let Some((_, place)) = outliers.max() {
             grants[place] = grants[place].for_outlier();
         }
         grants
@@ -172,7 +165,7 @@ impl<'a> Purse<'a> {
             *load = load.and(write.action.bytes());
         }
         let (places, loads): (Vec<_>, Vec<_>) = loads.into_iter().unzip();
-        let grants = self.gateway.grants(&loads, self.estimate, self.partitions, ClusterVersion::V9);
+        let grants = self.gateway.grants(&loads, self.estimate, self.partitions);
         self.funds =
             places.into_iter().zip(grants.iter().map(|it| (it.allowance + it.max_draw, Bill::default()))).collect();
     }

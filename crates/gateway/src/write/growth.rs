@@ -1,4 +1,4 @@
-//! Has new fields mapped only together with the writes that store them, from cluster version 9.
+//! Has new fields mapped only together with the writes that store them.
 //!
 //! The request goes alone or in a [team](super::teams), and its proposal has the fields that its [rehearsal](super::rehearsal) has found. The coordinator
 //! turns it away unless it is sure that no write has upset a document that brings one, and has such writes wait. If the documents

@@ -38,7 +38,7 @@ use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{DocumentHash, Roster};
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
@@ -196,7 +196,7 @@ impl Gateway {
         }
         no_room::withdraw_later_refusals(&names, &mut outcomes);
         let Some(first) = first else { return Ok(outcomes) };
-        let second = Try::second_of(&first, self.0.coordinator.roster().cluster_version);
+        let second = Try::second_of(&first);
         let mut had_to_fit = false;
         // Its client would send the very same request again, and the reserve may never do for that.
         for which in [second, Try::Last] {
@@ -216,16 +216,6 @@ impl Gateway {
             updates.censor(&mut outcomes, self.0.watermarks.last_view().map(|view| view.catalog).as_deref());
         }
         Ok(no_room::classify(outcomes, had_to_fit))
-    }
-
-    /// What an index's mapping shows of a source, by a catalog that is at least as new as this gateway's last write went by.
-    /// `None` for a write of an epoch whose partitions have applied that themselves.
-    pub fn source_filter_of(&self, name: &str, epoch: epochal_model::Epoch) -> Option<epochal_model::SourceFilter> {
-        let catalog = self.0.watermarks.last_view()?.catalog;
-        if catalog.cluster_version_at(epoch) >= ClusterVersion::V9 {
-            return None;
-        }
-        catalog.current().find(|index| index.name == name).map(|index| index.schema.options.0.source.clone())
     }
 
     /// Writes one document of a backup, which may be too costly for a new one in this cluster.

@@ -5,7 +5,6 @@
 //! [second try](second_try), which is sure to decide one. Only a document that is far outgrown needs a [last try](last_try).
 
 use crate::write::targets::Targets;
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_writes};
 use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
 use std::collections::BTreeMap;
@@ -30,9 +29,9 @@ impl Try {
     }
 
     /// The cluster's own writes and copies must get through, however busy it is.
-    pub(super) fn second_of(write: &Write, version: ClusterVersion) -> Try {
+    pub(super) fn second_of(write: &Write) -> Try {
         let is_copy = write.extras.as_ref().is_some_and(|extras| extras.provenance.0.is_some() || extras.mirrors.0);
-        let may_wait = version >= ClusterVersion::V9 && write.action != Action::Reissue && !is_copy;
+        let may_wait = write.action != Action::Reissue && !is_copy;
         if may_wait { Try::SecondBesideWrites } else { Try::Second }
     }
 
@@ -107,8 +106,7 @@ pub(super) fn withdraw_later_refusals(names: &Names, outcomes: &mut [WriteOutcom
 
 /// The writes of a request's second try, if it is due one: its first write, and refusals in place of the others.
 ///
-/// This goes by the first try's results alone, so that every retry with a key does the same. A gateway of cluster version 7
-/// gives a second try only to a write that came alone, and there no result is [`ErrorKind::NoRoom`].
+/// This goes by the first try's results alone, so that every retry with a key does the same.
 pub(super) fn second_try(first: &Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write>> {
     // The cluster sends such a reissue again by itself, which seldom needs the one turn that a second try waits for.
     if outcomes.len() > 1 && first.action == Action::Reissue {
@@ -134,7 +132,7 @@ fn before_refusals(first: &Write, outcomes: &[WriteOutcome]) -> Option<Vec<Write
     Some(writes)
 }
 
-/// Tells the items that may be sent again from one that could never fit. The results of cluster version 7 do not.
+/// Tells the items that may be sent again from one that could never fit.
 ///
 /// `first_had_to_fit` says that the first write was granted all that any write may have.
 pub(super) fn classify(mut outcomes: Vec<WriteOutcome>, first_had_to_fit: bool) -> Vec<WriteOutcome> {

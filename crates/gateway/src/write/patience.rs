@@ -86,7 +86,7 @@ impl Patience {
             }
             let proposal = Proposal {
                 needed_by: Default::default(),
-                key: Since(Some(Box::new(KeyUse::UnlessClaimed(gateway.as_known(self.key))))),
+                key: Since(Some(Box::new(KeyUse::UnlessClaimed(self.key)))),
                 ..Proposal::new(gateway.new_id(), proposal_deadline(view.time), Intent::Nothing)
             };
             match gateway.coordinator.propose(proposal, Instant::now() + PROPOSAL_TTL).await {

@@ -2,8 +2,6 @@
 
 use crate::Shared;
 use crate::watermark::View;
-use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Document, Epoch, Error, IndexId, ReplicaSet, Slot, SourceFilter};
 use epochal_routes::Hedge;
 use epochal_routes::messages::{Fetch, Wanted};
@@ -27,7 +25,7 @@ pub(super) struct Present<'a> {
     upcoming: VecDeque<Key<'a>>,
     unread: BTreeSet<Key<'a>>,
     read: BTreeMap<Key<'a>, Document>,
-    /// In other indexes, an empty object stands for each source.
+    /// The documents of other indexes come without their sources.
     with_sources: BTreeSet<IndexId>,
     held: Account,
 }
@@ -94,18 +92,13 @@ impl<'a> Present<'a> {
                 shares.entry(share).or_default().push(id);
             }
         }
-        let tells_deletes = roster.cluster_version >= ClusterVersion::V9;
-        let want = if tells_deletes { Wanted::IdOrDelete } else { Wanted::Id };
         let mut fetches = Vec::new();
         for ((index, partition), ids) in shares {
             let filter = if self.with_sources.contains(&index) { SourceFilter::All } else { SourceFilter::Nothing };
-            let wanted = ids.iter().take(DOCUMENTS_IN_A_FETCH).map(|&id| want(id.into())).collect();
+            let wanted = ids.iter().take(DOCUMENTS_IN_A_FETCH).map(|&id| Wanted::IdOrDelete(id.into())).collect();
             let request = Fetch { partition, index, epoch, wanted, filter };
             fetches.push(async move {
-                let mut found = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
-                for document in found.iter_mut().flatten().filter(|_| !tells_deletes) {
-                    document.source.get_or_insert(Bytes::from_static(b"{}"));
-                }
+                let found = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
                 Some(Vec::from_iter(ids.into_iter().map(|id| (index, id)).zip(found)))
             });
         }

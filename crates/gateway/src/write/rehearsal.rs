@@ -4,10 +4,10 @@
 //! writes are decided in their order, by the partitions' own rules, on the documents as they are now.
 //!
 //! Another client may change a document before the request's epoch. So a write that could then store an unmapped field is
-//! *guarded*: its partition fails it instead, and it is sent again. A script always is. Any other can be only from cluster
-//! version 9 on, and until then has all that it could store mapped.
+//! *guarded*: its partition fails it instead, and it is sent again. A script always is. Any other that is too costly to
+//! rehearse has all that it could store mapped.
 //!
-//! From that version, a write that brings a field is also sure to be stored if the field is mapped. The fields
+//! A write that brings a field is also sure to be stored if the field is mapped. The fields
 //! [travel with the request](super::growth), which is sealed only while the documents are as they were read, and the write's cost is
 //! [paid beforehand](super::grants). A write of which that cannot be said brings no field.
 
@@ -101,7 +101,6 @@ impl Shared {
     ) -> Result<(), Error> {
         let roster = self.coordinator.roster();
         let (catalog, version) = (&*view.catalog, roster.cluster_version);
-        let is_sure = version >= ClusterVersion::V9;
         targets.keep_order(writes);
         let mut indexes = BTreeMap::<IndexId, _>::new();
         for (target, _) in targets.by_name.values().filter(|(target, _)| targets.may_grow.contains(&target.index)) {
@@ -118,7 +117,7 @@ impl Shared {
             let key = write.id.as_deref().filter(|_| !mirrors).map(|id| (index.id, id));
             let reads_source = depends_on_source(write, catalog, target, index);
             // An update may fail for what its document holds already, and what any write may cost depends on that.
-            with_sources.extend((write.action.is_update() || is_sure).then_some(index.id));
+            with_sources.insert(index.id);
             last_writes.extend(key.map(|key| (key, position)));
             rehearsed.push((position, index.id, key, reads_source));
             tokio::task::consume_budget().await;
@@ -128,14 +127,9 @@ impl Shared {
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
         let mut premise = Premise::at(present.epoch());
         let partitions = roster.layout.as_ref().ok_or_else(no_majority)?.partitions();
-        let mut purse = (is_sure && terms.which_try.is_first())
-            .then(|| Purse::new(self, writes, terms.id_seed, targets.estimate, partitions));
-        // Whether a write is too costly depends on its precedent, of which partitions tell only from version 9.
-        let max_pricing = match terms.which_try.is_first() {
-            true if is_sure => MAX_GROWN_COST,
-            true => MAX_DOCUMENT_COST,
-            false => MAX_DOCUMENT_COST / 4,
-        };
+        let mut purse =
+            terms.which_try.is_first().then(|| Purse::new(self, writes, terms.id_seed, targets.estimate, partitions));
+        let max_pricing = if terms.which_try.is_first() { MAX_GROWN_COST } else { MAX_DOCUMENT_COST / 4 };
         let mut written = BTreeMap::<Key, Earlier>::new();
         let (mut room, mut stretch) = (catalog.room_for(limits), Stretch::default());
         let fillings = catalog.being_filled(|id| indexes.contains_key(&id));
@@ -160,7 +154,7 @@ impl Shared {
                 discovery,
                 room: &mut room,
                 purse: purse.as_mut(),
-                grant: terms.which_try.grant(self.host.memory()).filter(|_| is_sure && !is_restored),
+                grant: terms.which_try.grant(self.host.memory()).filter(|_| !is_restored),
                 max_pricing,
                 reads_source,
                 was_unforeseen: terms.which_try == Try::FirstAgain,
@@ -172,7 +166,7 @@ impl Shared {
             };
             let again = key.filter(|key| last_writes[key] > position);
             let is_conceded = |(index, id): Key| terms.conceded.binary_search(&DocumentHash::of(index, id)).is_ok();
-            if is_sure && (earlier.is_open || key.is_some_and(is_conceded)) {
+            if earlier.is_open || key.is_some_and(is_conceded) {
                 targets.guarded.insert(position);
             } else if again.is_some() || reads_source || turn.spells_out_a_new_field()? {
                 let found = if let Some(key) = key { present.get(key).await? } else { None };

@@ -62,7 +62,7 @@ impl Shared {
         if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
             return Err(too_late().into());
         }
-        let key = keyed.map(|it| self.as_known(it.key));
+        let key = keyed.map(|it| it.key);
         let Decision { epoch: retried, outcome } = self
             .propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), limits.cloned(), by)
             .await?;
@@ -72,11 +72,6 @@ impl Shared {
             }
             _ => Ok(()),
         }
-    }
-
-    /// A key as the cluster's present version knows it.
-    pub(crate) fn as_known(&self, key: IdempotencyKey) -> IdempotencyKey {
-        key.at(self.coordinator.roster().cluster_version)
     }
 
     /// The answer to a request that was stopped before it was sealed.

@@ -84,12 +84,6 @@ impl Targets {
         }
     }
 
-    /// The proposals for its new fields, unless those can travel with the writes.
-    fn take_fields_to_send_ahead(&mut self, version: ClusterVersion) -> Vec<Intent> {
-        let changes = self.growth.take_if(|_| version < ClusterVersion::V9).into_iter().flat_map(|it| it.changes);
-        changes.map(|(target, change)| Intent::Remap(target, change)).collect()
-    }
-
     /// Notes what its refusals rest on, in a catalog that covers the epochs up to `sealed`.
     fn with_grounds(mut self, writes: &[Write], sealed: Epoch) -> Targets {
         let mut names = BTreeSet::new();
@@ -160,7 +154,6 @@ impl Shared {
                 let rehearsed =
                     self.rehearse((writes, terms), &view, &mut targets, limits.map(Arc::as_ref), account, by);
                 timeout_at(deadline, Box::pin(rehearsed)).await.map_err(|_| out_of_time())??;
-                needs = targets.take_fields_to_send_ahead(version);
             }
             if needs.is_empty() && is_settled {
                 let mut targets = targets.with_grounds(writes, view.sealed);
@@ -262,7 +255,6 @@ async fn survey(
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
-            (Action::Script(_), _) if version < ClusterVersion::V8 => Err(crate::stored_scripts::too_early()),
             (action, Ok((target, index, _))) if *action != Action::Reissue && catalog.bars_writes(target) => {
                 Err(crate::read::backup::being_restored(index))
             }

@@ -37,9 +37,9 @@ pub(super) struct Turn<'a, 'b> {
     pub copy_began: Option<Epoch>,
     pub discovery: &'b mut Discovery<'a>,
     pub room: &'b mut MappingRoom<'a>,
-    /// There is none before cluster version 9, nor for a try whose grant does for any write.
+    /// There is none for a try whose grant does for any write.
     pub purse: Option<&'b mut Purse<'a>>,
-    /// That of such a try, from cluster version 9. Its write is rehearsed in full, whatever memory its request may have. A gateway
+    /// That of such a try. Its write is rehearsed in full, whatever memory its request may have. A gateway
     /// has [two of those](super::line::Line) in hand at most, and grants only what a node of its size can bear.
     pub grant: Option<Grant>,
     /// What it may spend on pricing a source without that.
@@ -87,7 +87,7 @@ impl<'a, 'b> Turn<'a, 'b> {
             targets.refusals.insert(self.position, purse.refuse());
             return Ok(None);
         }
-        let may_guard = self.version >= ClusterVersion::V9 && (is_script || !self.is_open);
+        let may_guard = is_script || !self.is_open;
         let mut new = if let Foreseen::Changed(new) = foreseen { Some(new) } else { None };
         let mut refusal = None;
         if let Some(source) = new.as_ref().and_then(|new| new.source.clone())
@@ -104,9 +104,7 @@ impl<'a, 'b> Turn<'a, 'b> {
         }
         if is_script {
             // Its `upsert` is stored after all if another client deletes the document first.
-            if !may_guard && refusal.is_none() {
-                self.write.action.sources().try_for_each(|upsert| self.map(upsert).map(drop))?;
-            } else if refusal.is_none() && self.spells_out_a_new_field()? {
+            if refusal.is_none() && self.spells_out_a_new_field()? {
                 targets.guarded.insert(self.position);
             }
             return Ok(new);
@@ -122,7 +120,7 @@ impl<'a, 'b> Turn<'a, 'b> {
             (None, _) => {}
         }
         if !may_guard {
-            self.map_alternatives(carried, earlier.is_some(), targets)?;
+            self.map_alternatives(carried, targets)?;
         } else if carried.is_some() || self.spells_out_a_new_field()? {
             targets.guarded.insert(self.position);
         }
@@ -228,12 +226,7 @@ impl<'a, 'b> Turn<'a, 'b> {
     }
 
     /// Maps whatever else a write that cannot be guarded might store.
-    fn map_alternatives(
-        &mut self,
-        carried: Option<&Document>,
-        is_replaced: bool,
-        targets: &mut Targets,
-    ) -> Result<(), Error> {
+    fn map_alternatives(&mut self, carried: Option<&Document>, targets: &mut Targets) -> Result<(), Error> {
         for source in self.write.action.sources() {
             // It may have any fault for which its partition would refuse it.
             if let Err(error) = self.map(source)?
@@ -248,10 +241,8 @@ impl<'a, 'b> Turn<'a, 'b> {
             Foreseen::Unchanged => None,
             Foreseen::TooCostly => found.source.clone(),
         };
-        // Before version 8 a partition cannot be told, so the earlier write is expected to succeed.
         if let Some(merged) = merged
             && let Err(error) = self.map(&merged)?
-            && (self.version >= ClusterVersion::V8 || !is_replaced)
         {
             self.refuse_on(found, error, targets);
         }
@@ -264,7 +255,7 @@ impl<'a, 'b> Turn<'a, 'b> {
         if matches!(error.kind, ErrorKind::BadDocument | ErrorKind::UnmappedField) && !is_for_a_limit(&error) {
             if !has_choice && self.can_never_fit(source)? {
                 targets.lasting.insert(self.position);
-            } else if self.version >= ClusterVersion::V9 {
+            } else {
                 let paths = self.reading(source, |discovery, _, leave| discovery.unknown_paths(source, leave))?;
                 targets.rest_on(self.position, self.index.id, paths);
             }
@@ -275,11 +266,7 @@ impl<'a, 'b> Turn<'a, 'b> {
 
     /// Refuses a patch just if it meets this version. Any later one had its fields mapped as it was written.
     fn refuse_on(&self, found: &Document, error: Error, targets: &mut Targets) {
-        if self.version >= ClusterVersion::V8 {
-            targets.unmappable.insert(self.position, Unmappable { seq: found.seq, error });
-        } else {
-            targets.refusals.insert(self.position, error);
-        }
+        targets.unmappable.insert(self.position, Unmappable { seq: found.seq, error });
     }
 
     fn foresee(&mut self, old: Option<&Document>) -> Result<Foreseen, Error> {

@@ -10,7 +10,6 @@ use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::Scroll;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_gateway::{Gateway, JobEffect, Pin};
@@ -45,7 +44,7 @@ pub struct Progress {
     stored_script: Option<String>,
     #[serde(default)]
     made_at_ms: u64,
-    /// Of a copy. It stays the same, whatever its name comes to mean. From cluster version 9, a copy with a script
+    /// Of a copy. It stays the same, whatever its name comes to mean. A copy with a script
     /// makes a missing one only once it has something to write there.
     destination: Option<(String, IndexId)>,
     /// It falls below what was asked for while the documents are too large for that.
@@ -108,7 +107,7 @@ impl<const VERB: usize> Job for ByQuery<VERB> {
     }
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
-        // A gateway of the last release has a task start over once its pin has ended.
+        // Its bookmark is gone with its pin, and to start over would write some documents twice.
         if step.has_run_as_a_task() {
             return Err(indexes_changed());
         }
@@ -184,12 +183,7 @@ impl Run<'_> {
                 return Ok(self.end(Counts::default()));
             };
             let has_work = !begun.page.value.documents.is_empty() && self.job.max_docs > 0;
-            let mut scroll = match (begun.has_ended, has_work) {
-                (false, _) => begun.scroll,
-                (true, false) => return Ok(self.end(Counts::default())),
-                // Its matches cannot be read, but those of a later epoch may.
-                (true, true) => continue,
-            };
+            let mut scroll = begun.scroll;
             drop(request);
             self.step.note_pin(scroll.pin());
             scroll.rewind();
@@ -203,8 +197,7 @@ impl Run<'_> {
             }
         };
         let sources = Vec::from_iter(indexes.iter().map(|index| index.id));
-        let may_wait = self.job.script.is_some()
-            && self.step.gateway().is_at(ClusterVersion::V9, self.step.time_left()).await == Ok(true);
+        let may_wait = self.job.script.is_some();
         let destination = match (&self.job.task, &self.job.lost) {
             (_, Some(lost)) if lost.sources != sources => return Err(indexes_changed()),
             (_, Some(lost)) => lost.destination.clone(),
@@ -242,19 +235,17 @@ impl Run<'_> {
             };
             holding(self.step.gateway(), pin, try_out).await?;
         }
-        self.announce(&progress).await;
+        self.announce(&progress);
         Ok(Stage::Running(progress))
     }
 
     /// Has a switch of the indexes that it writes to wait, from the bookmark on that puts it on record.
-    async fn announce(&mut self, progress: &Progress) {
-        if self.step.gateway().is_at(ClusterVersion::V9, self.step.time_left()).await == Ok(true) {
-            let written = match self.job.task {
-                Task::Copy(_) => progress.destination.iter().map(|&(_, id)| id).collect(),
-                Task::Delete | Task::Update => progress.sources.clone(),
-            };
-            self.step.ask_for(JobEffect::WriteTo(written));
-        }
+    fn announce(&mut self, progress: &Progress) {
+        let written = match self.job.task {
+            Task::Copy(_) => progress.destination.iter().map(|&(_, id)| id).collect(),
+            Task::Delete | Task::Update => progress.sources.clone(),
+        };
+        self.step.ask_for(JobEffect::WriteTo(written));
     }
 
     async fn stored_script(&self) -> Result<Option<String>> {
@@ -297,10 +288,6 @@ impl Run<'_> {
     }
 
     async fn advance(&mut self, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
-        // A cursor of the last release has none.
-        if progress.stored_script.is_none() {
-            progress.stored_script = self.stored_script().await?;
-        }
         let has_more = loop {
             let batches = progress.counts.batches;
             let failure = match self.write_page(progress).await {
@@ -325,7 +312,7 @@ impl Run<'_> {
         }
         progress.page_size = self.job.search.size().min(progress.page_size + progress.page_size.div_ceil(8));
         progress.made_at_ms = self.step.took_ms();
-        self.announce(progress).await;
+        self.announce(progress);
         Ok(None)
     }
 

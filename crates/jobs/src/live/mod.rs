@@ -17,7 +17,6 @@ use definition::Reading;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::{count_documents, create_like, is_still_like};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
 use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch, WAIT_OF_A_MIRROR};
@@ -97,7 +96,7 @@ enum Phase {
     Holding,
     /// The coordinator has been asked for the switch.
     Switching,
-    /// Before a scan, the destination forgets whatever documents and deletes it has. From cluster version 9.
+    /// Before a scan, the destination forgets whatever documents and deletes it has.
     Clearing(Scan),
 }
 
@@ -146,7 +145,6 @@ impl Job for LiveReindex {
             let earlier = reader.index(&this.destination).ok().filter(is_its_own).map(|made| (made, source.clone()));
             Ok(((source.name.clone(), source.id), Some(Reading::of(&source, epoch)), like, earlier))
         };
-        let is_at_9 = step.gateway().is_at(ClusterVersion::V9, step.time_left()).await?;
         let (ref source, reading, may_discard) = loop {
             let (source, reading, like, earlier) =
                 request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
@@ -161,7 +159,7 @@ impl Job for LiveReindex {
                 Err(failure) if failure.is_index_exists() && first_seen.is_some() && !step.time_left().is_zero() => {
                     sleep(BETWEEN_STEPS).await
                 }
-                created => break created.map(|()| (source, reading, is_at_9))?,
+                created => break created.map(|()| (source, reading, true))?,
             }
         };
         let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader, source).await) };
@@ -187,7 +185,6 @@ impl Job for LiveReindex {
     }
 
     async fn advance(&mut self, step: &mut Step, progress: &mut LiveProgress) -> Result<Option<Stage<LiveProgress>>> {
-        let is_at_9 = step.gateway().is_at(ClusterVersion::V9, step.time_left()).await?;
         match (&progress.phase, step.effect()) {
             (Phase::Starting, since) => {
                 progress.position = ChangePosition::after(since?);
@@ -202,12 +199,11 @@ impl Job for LiveReindex {
                 };
                 let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
                 let source = step.request().read(options, look).await?.value?;
-                if let Some(reading) = progress.reading.take_if(|_| is_at_9) {
+                if let Some(reading) = progress.reading.take() {
                     reading.check(&source)?;
                     step.ask_for(JobEffect::CarryFields(reading.epoch));
                 }
-                let scan = Scan::of_all_before(progress.position.epoch);
-                progress.phase = if is_at_9 { Phase::Clearing(Scan::of_all()) } else { Phase::Scanning(scan) };
+                progress.phase = Phase::Clearing(Scan::of_all());
                 return Ok(None);
             }
             (Phase::Clearing(scan), _) => {
@@ -232,7 +228,7 @@ impl Job for LiveReindex {
                 return Ok(None);
             }
             (Phase::Following(0), writers) => {
-                progress.awaited = writers.err().filter(|_| is_at_9).map(|error| error.reason);
+                progress.awaited = writers.err().map(|error| error.reason);
                 if progress.awaited.is_some() {
                     progress.phase = Phase::Following(REST_FOR_A_WRITER);
                 }
@@ -251,8 +247,7 @@ impl Job for LiveReindex {
             return Ok(None);
         }
         // A disk that is short of room has the changes dropped. If that keeps happening, the copy itself may be the cause.
-        if is_at_9
-            && copied.as_ref().is_err_and(|failure| failure.status == 410)
+        if copied.as_ref().is_err_and(|failure| failure.status == 410)
             && Duration::from_millis(
                 step.took_ms().saturating_sub(*progress.lost_changes_at_ms.get_or_insert(step.took_ms())),
             ) < PATIENCE
@@ -267,7 +262,7 @@ impl Job for LiveReindex {
                 return Ok(copied.err().map(|failure| self.fail(step, progress, failure)));
             }
             let is_busy = copy::has_many_changes(step, &progress.indexes, progress.position).await;
-            if let Some(delay) = is_busy.and_then(|it| self.brake.after_stall(it)).filter(|_| is_at_9) {
+            if let Some(delay) = is_busy.and_then(|it| self.brake.after_stall(it)) {
                 step.ask_for(JobEffect::SlowWrites(source, delay));
             }
         }
@@ -279,16 +274,14 @@ impl Job for LiveReindex {
         progress.changes += changes;
 
         let is_swamped = !has_caught_up || changes > created && began.elapsed() > LONGEST_STEP;
-        if let Some(delay) =
-            self.brake.after(began.elapsed(), is_swamped, is_scanning || progress.awaited.is_some()).filter(|_| is_at_9)
-        {
+        if let Some(delay) = self.brake.after(began.elapsed(), is_swamped, is_scanning || progress.awaited.is_some()) {
             step.ask_for(JobEffect::SlowWrites(source, delay));
         }
         progress.phase = match progress.phase.clone() {
             Phase::Scanning(scan) if scan.is_finished() => Phase::Following(1),
             Phase::Following(steps @ 1..) if has_caught_up => {
                 // Writes are not to be held for a switch that would be refused.
-                if steps == 1 && is_at_9 {
+                if steps == 1 {
                     step.ask_for(JobEffect::CheckWriters(source));
                 }
                 Phase::Following(steps - 1)
@@ -305,8 +298,7 @@ impl Job for LiveReindex {
             phase => phase,
         };
         // In these phases, it has asked for nothing that the next step would not ask for again.
-        if is_at_9 && matches!(progress.phase, Phase::Scanning(_) | Phase::Following(1..)) && began >= self.next_release
-        {
+        if matches!(progress.phase, Phase::Scanning(_) | Phase::Following(1..)) && began >= self.next_release {
             step.ask_for(JobEffect::Release(progress.position.epoch));
             self.next_release = Instant::now() + BETWEEN_RELEASES;
         }

@@ -72,10 +72,8 @@ impl Check {
         let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };
-        let without_positions = |query| {
-            let filter = Vec::from_iter(searcher.groups.has_covering_lists().then_some(Query::WithoutPositions));
-            Query::Bool(Bool { must: vec![query], filter, ..Bool::default() })
-        };
+        let without_positions =
+            |query| Query::Bool(Bool { must: vec![query], filter: vec![Query::WithoutPositions], ..Bool::default() });
         Ok(Check {
             field: id,
             test: Test::Phrase(Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight)),

@@ -40,8 +40,6 @@ pub struct Compiled {
     pub is_exhaustive: bool,
     /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
     pub documents: u64,
-    /// See [`Groups::has_covering_lists`].
-    pub has_covering_lists: bool,
     /// By [`ListId`].
     pub lists: Vec<CompiledList>,
 }
@@ -106,11 +104,9 @@ impl<G: Groups> Searcher<'_, G> {
         check(self.index, search)?;
         let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
         let compiler = |expansions: Vec<Vec<String>>, weights: Vec<Weight>| Compiler {
-            is_at_version_9: self.groups.is_at_version_9(),
             index: self.index,
             estimates: self.estimates,
             shortest_alone: u64::from(self.groups.limits().short_list) / 2,
-            has_covering_lists: self.groups.has_covering_lists(),
             lists: Vec::new(),
             unknown: Unknown::default(),
             expansions: expansions.into_iter(),
@@ -142,8 +138,6 @@ struct Compiler<'a> {
     estimates: &'a Estimates,
     /// A term that is thought to have more postings than this gets a list to itself.
     shortest_alone: u64,
-    is_at_version_9: bool,
-    has_covering_lists: bool,
     /// By [`ListId`].
     lists: Vec<CompiledList>,
     unknown: Unknown,
@@ -184,7 +178,6 @@ impl Compiler<'_> {
                 is_scored,
                 is_exhaustive: is_exhaustive(search),
                 documents: 0,
-                has_covering_lists: self.has_covering_lists,
                 lists: self.lists,
             },
             self.unknown,
@@ -272,7 +265,7 @@ impl Compiler<'_> {
         let score = match (boost, uniform_score(nested)) {
             (None, _) => Score::ZERO,
             (Some(boost), Some(score)) => Score::Constant(times(score, boost.into()) as f32),
-            (Some(boost), None) => Score::nested(nested.clone(), boost, self.is_at_version_9),
+            (Some(boost), None) => Score::nested(nested.clone(), boost),
         };
         Ok((Condition::all([candidates].into_iter().chain(by_record)), score))
     }

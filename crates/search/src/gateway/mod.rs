@@ -66,16 +66,6 @@ pub trait Groups: Sized + Sync {
         Limits::NORMAL
     }
 
-    /// Whether the groups write covering lists and positions, and know the steps that came with those in cluster version 8.
-    fn has_covering_lists(&self) -> bool {
-        true
-    }
-
-    /// Whether the epoch is of that cluster version. Otherwise older nodes may search it too, and all must give the same answers.
-    fn is_at_version_9(&self) -> bool {
-        true
-    }
-
     /// Whether the client may not see some documents. No count of terms or candidates may then refuse its search, since it
     /// could read what is hidden from which searches are refused. Memory and time still bound the search.
     fn hides_documents(&self) -> bool {

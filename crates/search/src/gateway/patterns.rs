@@ -33,7 +33,7 @@ impl<G: Groups> Searcher<'_, G> {
     ) -> Result<Option<Query>, Error> {
         let field = field(self.index, id)?;
         // The records of nested objects need the terms named.
-        if !field.indexed || !self.groups.has_covering_lists() || self.is_nested(id) {
+        if !field.indexed || self.is_nested(id) {
             return Ok(None);
         }
         let steps = match query {

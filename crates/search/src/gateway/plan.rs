@@ -10,9 +10,8 @@ use crate::score::{Bm25, Score};
 use crate::shortcut::Shortcut;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
 use crate::tuning::plan::{
-    COVERED_PER_ROW, HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, RANGES_FOR_A_SORTED_TAG,
-    SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_FOR_ALTERNATIVES, SHORT_LISTS_PER_ROUND, SIGNATURES_PER_MATCH,
-    SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
+    COVERED_PER_ROW, HANDICAP_PER_CLAUSE, MATCHES_PER_CANDIDATE, RANGES_FOR_A_SORTED_TAG, SCORED_UNSIGNED_HANDICAP,
+    SHORT_LISTS_FOR_ALTERNATIVES, SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
 };
 use epochal_compat::Since;
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
@@ -346,9 +345,9 @@ impl Compiled {
         let mut lists = cheapest.map(|(_, lists)| lists).unwrap_or_default();
         // Where each match belongs to one pass, that must also know all of its score.
         let can_share = self.may_overlook_words(search) && !(self.is_scored && is_exhaustive(search));
-        let shared = (can_share && self.has_covering_lists).then(|| self.share_a_union(&lists, search)).flatten();
+        let shared = can_share.then(|| self.share_a_union(&lists, search)).flatten();
         shared.unwrap_or_else(|| {
-            let may_join = can_share && self.has_covering_lists && self.is_scored;
+            let may_join = can_share && self.is_scored;
             let rarer = may_join.then(|| self.rarer_alternatives(&lists, limits)).flatten().unwrap_or_default();
             Shortcut::RarerAlternatives.note_if(|| !rarer.is_empty());
             lists.extend(rarer);
@@ -474,10 +473,9 @@ impl Compiled {
             let options = options.filter(|_| self.is_scored || self.is_exhaustive).unwrap_or(1) as u64;
             let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
             let beyond_short = postings.saturating_sub(short / 2);
-            let most_for_rows = match self.has_covering_lists {
-                true if self.is_scored || self.is_exhaustive => u64::MAX,
-                true => RANGES_FOR_A_SORTED_TAG * u64::from(limits.range_postings),
-                false => 0,
+            let most_for_rows = match self.is_scored || self.is_exhaustive {
+                true => u64::MAX,
+                false => RANGES_FOR_A_SORTED_TAG * u64::from(limits.range_postings),
             };
             let for_rows = beyond_short.saturating_mul(COVERED_PER_ROW * options).min(most_for_rows);
             let for_probes = beyond_short.saturating_mul(commonness.saturating_mul(handicap * options));
@@ -493,9 +491,8 @@ impl Compiled {
             postings =
                 postings.saturating_mul(if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP });
         }
-        // Any other driver could test for this list by itself, and unless lists are covering, it would have one fewer to probe.
-        let probing = postings.saturating_mul(POSTINGS_PER_CANDIDATE).min(SHORT_LISTS_PER_ROUND * short);
-        postings.saturating_add(if self.has_covering_lists { 0 } else { probing }).saturating_add(short)
+        // Any other driver could test for this list by itself.
+        postings.saturating_add(short)
     }
 
     /// The length above which a driver that was chosen by an estimate is better declined.

@@ -20,7 +20,7 @@ impl<G: Groups> Searcher<'_, G> {
             _ => unreachable!("no other query is a phrase"),
         };
         field(self.index, id)?;
-        if !self.groups.has_covering_lists() || self.is_nested(id) {
+        if self.is_nested(id) {
             return self.check_or_defer(query, setting).await;
         }
         let ((some, all), weight) =
@@ -47,7 +47,7 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// See [`WeighedPhrase::shares_positions`].
     pub(super) fn shares_positions(&self, slop: u32) -> Since<9, bool> {
-        Since(slop > 0 && self.groups.is_at_version_9())
+        Since(slop > 0)
     }
 
     /// Whether some of a phrase's matches may have positions, and whether all do. Each has a row in the group of a word.

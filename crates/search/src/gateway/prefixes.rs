@@ -22,7 +22,7 @@ impl<G: Groups> Searcher<'_, G> {
             Some(Variety::Shingles(_)) => true,
             _ => places.last().is_some_and(|prefixes| prefixes.iter().all(is_indexed)),
         };
-        completions.is_some() && *slop == 0 && has_prefixes && self.groups.is_at_version_9()
+        completions.is_some() && *slop == 0 && has_prefixes
     }
 
     /// The first so many words for the last place, in order.

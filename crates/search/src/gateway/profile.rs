@@ -84,14 +84,6 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.give_way().await
     }
 
-    fn has_covering_lists(&self) -> bool {
-        self.groups.has_covering_lists()
-    }
-
-    fn is_at_version_9(&self) -> bool {
-        self.groups.is_at_version_9()
-    }
-
     fn hides_documents(&self) -> bool {
         self.groups.hides_documents()
     }

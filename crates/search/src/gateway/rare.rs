@@ -37,7 +37,7 @@ impl<G: Groups> Searcher<'_, G> {
         let short = u64::from(self.groups.limits().short_list);
         let fewest = (short / SHORT_POSTINGS_PER_PASS).max(2) as usize;
         let is_page = || query.is_scored && query.may_overlook_words(search) && search.aggregations.is_empty();
-        if query.lists.len() < fewest || !is_page() || !query.has_covering_lists {
+        if query.lists.len() < fewest || !is_page() {
             return Vec::new();
         }
         let mut rare = Vec::new();

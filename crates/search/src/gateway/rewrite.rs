@@ -190,7 +190,7 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
                 // The records of its own documents can answer these, so the terms of hidden ones need cost it no memory.
-                Query::Wildcard(_) if avoids_dictionary && self.groups.is_at_version_9() => query.clone(),
+                Query::Wildcard(_) if avoids_dictionary => query.clone(),
                 Query::TermRange(id, ..) if avoids_dictionary && lacks_a_column(self.index, *id) => {
                     self.check_or_defer(query, setting).await?
                 }

@@ -57,8 +57,8 @@ impl<G: Groups> Searcher<'_, G> {
         let is_nested = self.is_nested(field);
         let counts_repeats =
             wanted == Frequency::OfOccurrences && self.index.schema.field(field).kind == FieldKind::Text;
-        if counts_repeats && (is_nested || !self.groups.has_covering_lists()) {
-            let reason = "a [phrase] suggester needs cluster version 8, and a field that is not of nested objects";
+        if counts_repeats && is_nested {
+            let reason = "a [phrase] suggester needs a field that is not of nested objects";
             return Err(ErrorKind::IllegalArgument.because(reason));
         }
         let mut by_group = BTreeMap::<GroupId, Vec<(usize, Term)>>::new();

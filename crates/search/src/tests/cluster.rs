@@ -362,10 +362,6 @@ impl Groups for Wire<'_> {
         Ok(())
     }
 
-    fn has_covering_lists(&self) -> bool {
-        self.cluster.version >= ClusterVersion::V8
-    }
-
     fn limits(&self) -> Limits {
         self.limits
     }

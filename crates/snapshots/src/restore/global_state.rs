@@ -1,14 +1,8 @@
 //! Restores the templates and the stored scripts. The coordinator takes all of them as it reveals the indexes.
-//!
-//! Before cluster version 9, they are checked together, and then written one in each step. Clients may write them meanwhile.
-//! A step writes one only if it is still as the step before saw it. So a step that is taken again does not undo what a client
-//! has stored since its first try.
 
-use super::fenced;
-use crate::endpoints::{call, headers_of_a_restore, segment};
+use crate::endpoints::headers_of_a_restore;
 use crate::format::Definitions;
 use crate::segments::fresh;
-use crate::store::sha256;
 use epochal_api::request::Request;
 use epochal_api::shared::{SAVED_RULES_HEADER, read_template};
 use epochal_dsl::failure::Result;
@@ -16,7 +10,6 @@ use epochal_gateway::{GlobalState, Reader};
 use epochal_jobs::Step;
 use epochal_model::TemplateKind;
 use hyper::HeaderMap;
-use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 /// Fails unless the cluster could take all of them now.
@@ -53,7 +46,7 @@ pub async fn first_replaced(step: &Step, saved: &Definitions) -> Result<Option<S
     Ok(template.map(String::from).or(script.map(|(id, _)| id.clone())))
 }
 
-/// Whether a template has the definition that was saved. `bb576157` saved neither its rules nor the filters of its aliases.
+/// Whether a template has the definition that was saved. An earlier release saved neither its rules nor the filters of its aliases.
 pub fn is_saved_template(present: &Json, saved: &Json, has_saved_rules: bool) -> bool {
     let mut without_filters = present.clone();
     for path in ["/aliases", "/template/aliases"] {
@@ -70,38 +63,4 @@ fn headers_for(template: &Json) -> HeaderMap {
         headers.insert(SAVED_RULES_HEADER, rules.into());
     }
     headers
-}
-
-/// The one that is to be written next.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct NextGlobal {
-    place: usize,
-    /// The hash of what it replaces.
-    seen: Option<String>,
-}
-
-/// Gives where to go on, unless all are written.
-pub async fn put_next(step: &Step, saved: &Definitions, at: Option<NextGlobal>) -> Result<Option<NextGlobal>> {
-    let look = |reader: Reader| async move { Ok(Definitions::read(&reader, &[], 0, true)) };
-    let present = step.request().read(fresh(step), look).await?.value;
-    let hash_of = |path: &str| parts(&present).find(|it| it.0 == path).map(|it| sha256(it.1.to_string().as_bytes()));
-    let part = |place| parts(saved).nth(place);
-    if let Some(NextGlobal { place, seen }) = &at
-        && let Some((path, body, headers)) = part(*place).filter(|(path, ..)| hash_of(path) == *seen)
-    {
-        call(Request { gateway: &fenced(step), headers: &headers, ..step.request() }, &(), "PUT", &path, body).await?;
-    }
-    let place = at.map_or(0, |at| at.place + 1);
-    Ok(part(place).map(|(path, ..)| NextGlobal { place, seen: hash_of(&path) }))
-}
-
-/// The path, the body and the headers of the request that stores each.
-fn parts(definitions: &Definitions) -> impl Iterator<Item = (String, &Json, HeaderMap)> {
-    let templates = definitions.templates.as_array().into_iter().flatten().map(|template| {
-        let [api, name] = ["api", "name"].map(|key| template[key].as_str().unwrap_or_default());
-        let api = if api == "_template" { api } else { "_index_template" };
-        (format!("/{api}/{}", segment(name)), &template["definition"], headers_for(template))
-    });
-    let scripts = definitions.scripts.as_object().into_iter().flatten();
-    templates.chain(scripts.map(|(id, body)| (format!("/_scripts/{}", segment(id)), body, HeaderMap::new())))
 }

@@ -24,7 +24,6 @@ use crate::{Settings, alarm, continuous};
 use epochal_api::LATE_INDEX_OPTIONS;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
 use epochal_gateway::{Gateway, JobEffect, JobInfo, Reader};
@@ -96,8 +95,6 @@ pub struct Progress {
     /// Where the replay goes on in its segment.
     #[serde(default)]
     offset: replay::Offset,
-    #[serde(default)]
-    next_global: Option<global_state::NextGlobal>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -210,7 +207,6 @@ impl Job for Restore {
             documents: 0,
             changes: 0,
             offset: Default::default(),
-            next_global: None,
         }))
     }
 
@@ -252,17 +248,10 @@ impl Job for Restore {
                 close(step, &plan, place).await.map(|()| Phase::Closing(place + 1))?
             }
             Phase::Closing(_) if !self.has_global_state => Phase::Revealing,
-            Phase::Closing(_) => 'global: {
-                if progress.next_global.is_none() {
-                    let saved = global_state::read(step, &plan.definitions).await?;
-                    if step.gateway().is_at(ClusterVersion::V9, step.time_left()).await? {
-                        step.ask_for(JobEffect::Reveal(plan.finish(), saved.into()));
-                        break 'global Phase::Revealed;
-                    }
-                }
-                progress.next_global =
-                    global_state::put_next(step, &plan.definitions, progress.next_global.clone()).await?;
-                if progress.next_global.is_some() { Phase::Closing(progress.count) } else { Phase::Revealing }
+            Phase::Closing(_) => {
+                let saved = global_state::read(step, &plan.definitions).await?;
+                step.ask_for(JobEffect::Reveal(plan.finish(), saved.into()));
+                Phase::Revealed
             }
             Phase::Revealed => match step.effect().map_err(Failure::from) {
                 Ok(_) => return Ok(Some(succeed(step, &plan, progress).await)),
@@ -276,9 +265,8 @@ impl Job for Restore {
 
     fn cancel(&self, step: &Step, progress: &Progress) -> Option<Stage<Progress>> {
         let cancelled = Failure::bad_request("task_cancelled_exception", "it was cancelled");
-        (progress.next_global.is_none()
-            && !matches!(progress.phase, Phase::Revealing | Phase::Revealed | Phase::Discarding(..)))
-        .then(|| self.fail(step, progress, cancelled))
+        (!matches!(progress.phase, Phase::Revealing | Phase::Revealed | Phase::Discarding(..)))
+            .then(|| self.fail(step, progress, cancelled))
     }
 
     fn fail(&self, step: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
@@ -390,9 +378,7 @@ impl Restore {
 
     fn give_up(&self, progress: &Progress, failure: Failure) -> Stage<Progress> {
         alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
-        let harm =
-            if progress.next_global.is_some() { "; some templates or scripts may have been replaced" } else { "" };
-        Stage::Running(Progress { phase: Phase::Discarding(failure.status, failure.reason + harm), ..progress.clone() })
+        Stage::Running(Progress { phase: Phase::Discarding(failure.status, failure.reason), ..progress.clone() })
     }
 
     fn refusal(&self, reason: &str) -> Failure {

@@ -6,7 +6,6 @@
 use super::missing::lacking;
 use super::{MAX_BUCKETS, Outcome, WriteInner, in_order, look_up, selector};
 use crate::search::narrowing::{Narrower, Scope};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
@@ -47,13 +46,12 @@ struct Source {
 }
 
 impl Composite {
-    pub fn parse(schema: &Schema, mut options: Object, version: ClusterVersion) -> Result<Composite> {
+    pub fn parse(schema: &Schema, mut options: Object) -> Result<Composite> {
         let given = json::array("sources", options.require("sources")?)?;
         if !(1..=MAX_SOURCES).contains(&given.len()) {
             return Err(Failure::illegal(format!("[composite] must have 1 to {MAX_SOURCES} [sources]")));
         }
-        let sources: Vec<Source> =
-            given.into_iter().map(|it| Source::parse(schema, it, version)).collect::<Result<_>>()?;
+        let sources: Vec<Source> = given.into_iter().map(|it| Source::parse(schema, it)).collect::<Result<_>>()?;
         if (1..sources.len()).any(|place| sources[..place].iter().any(|other| other.name == sources[place].name)) {
             return Err(Failure::illegal("the [sources] of a [composite] must have different names"));
         }
@@ -163,7 +161,7 @@ impl Composite {
 }
 
 impl Source {
-    fn parse(schema: &Schema, source: Json, version: ClusterVersion) -> Result<Source> {
+    fn parse(schema: &Schema, source: Json) -> Result<Source> {
         let (name, definition) = Object::new("sources", source)?.only()?;
         let (type_name, options) = Object::new("sources", definition)?.only()?;
         if type_name != "terms" {
@@ -179,9 +177,7 @@ impl Source {
         let field = field.ok_or_else(|| Failure::malformed(format!("the source [{name}] needs a [field]")))?;
         let field = look_up(schema, "composite", &field)?.filter(|_| schema.nested_around(&field).is_none());
         let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
-        // An older gateway may give the next page, and orders addresses by their spelling.
-        let has_addresses =
-            version >= ClusterVersion::V9 && field.is_some_and(|(_, field)| field.variety() == Some(Variety::Ip));
+        let has_addresses = field.is_some_and(|(_, field)| field.variety() == Some(Variety::Ip));
         let field = field.map(|field| if has_addresses { in_order(schema, field).0 } else { field.0 });
         Ok(Source { name, field, kind, has_addresses, descending, has_missing_bucket, missing_first })
     }

@@ -7,7 +7,6 @@
 use super::filters::Within;
 use super::{Aggregation, BUCKET_BYTES, Kind, MAX_BUCKETS, Outcome};
 use crate::search::narrowing::{CONCURRENT_SEARCHES, Narrower, Scope};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::escaped_len;
@@ -148,7 +147,7 @@ impl<'a> Evaluation<'a> {
         level: &[&Aggregation],
         outcomes: &mut [Outcome],
     ) -> Result<()> {
-        let all = level.iter().zip(outcomes).filter(|_| self.meter.cluster_version >= ClusterVersion::V8);
+        let all = level.iter().zip(outcomes);
         let (trees, outcomes): (Vec<_>, Vec<_>) =
             all.filter_map(|(aggregation, outcome)| Some((aggregation.tree_of_chosen(outcome)?, outcome))).unzip();
         if !trees.is_empty() {

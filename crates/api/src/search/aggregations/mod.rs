@@ -22,7 +22,6 @@ use composite::Composite;
 use count::Count;
 use dates::Dates;
 use distribution::Distribution;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
@@ -274,10 +273,9 @@ impl Parser<'_> {
                 let reason = format!("[{name}] is [{type_name}], which is not supported for [nested] objects");
                 return Err(Failure::illegal(reason));
             }
-            "composite" => (
-                Kind::Composite(Composite::parse(schema, Object::new(type_name, options)?, meter.cluster_version)?),
-                parse_inner(within)?,
-            ),
+            "composite" => {
+                (Kind::Composite(Composite::parse(schema, Object::new(type_name, options)?)?), parse_inner(within)?)
+            }
             "top_hits" => {
                 let mut body = SearchBody::parse_inner(Object::new(type_name, options)?)?;
                 body.hides_sort_scores = !body.track_scores;
@@ -318,7 +316,6 @@ impl Parser<'_> {
         let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
         let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
         let fork = branches::fork(schema, within, type_name, &kind, &inner);
-        let fork = fork.filter(|_| meter.cluster_version >= ClusterVersion::V8);
         Ok(Aggregation { name, type_name, kind, missing, script, meta, label_bytes, inner, pipelines, fork })
     }
 
@@ -340,8 +337,7 @@ impl Parser<'_> {
         let anywhere = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
         // The engine does not look at the number of a field that a script stands in for.
         let anywhere = stand_in.as_ref().map(|field| (FieldId(0), field)).or(anywhere);
-        let needs_order = type_name == "terms" && (self.meter.is_at_version_9() || !self.among.is_empty());
-        let anywhere = anywhere.map(|it| if needs_order { in_order(self.schema, it) } else { it });
+        let anywhere = anywhere.map(|it| if type_name == "terms" { in_order(self.schema, it) } else { it });
         let mapped = anywhere.filter(|(_, field)| self.schema.nested_around(&field.name) == within);
         let foreign = field.as_deref().filter(|_| anywhere.is_none() && !has_script);
         let foreign = foreign.and_then(|name| epochal_dsl::merged::field_among(self.among, name));

@@ -1,7 +1,6 @@
 //! The aggregations of numbers: `range`, `histogram`, and `stats` with its parts.
 
 use super::{MAX_BUCKETS, WriteInner};
-use epochal_compat::ClusterVersion;
 use epochal_dsl::date_math::{DateReader, End};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -81,7 +80,7 @@ impl Numbers {
             type_name,
             field: id,
             kind,
-            precision: field.and_then(Precision::of).filter(|_| meter.cluster_version >= ClusterVersion::V8),
+            precision: field.and_then(Precision::of),
             date_format: date_format.map(String::from),
             keyed,
             shape,

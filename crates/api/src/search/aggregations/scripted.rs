@@ -1,7 +1,6 @@
 //! The `script` of an aggregation, which takes the place of its field or changes each value of that.
 
 use super::filters::Within;
-use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
@@ -24,9 +23,7 @@ pub fn parse(
         let given = options.take("min_doc_count").inspect(|given| options.set("min_doc_count", given.clone()));
         given.is_some_and(|given| json::count("min_doc_count", given).is_ok_and(|count| count == 0))
     };
-    if meter.cluster_version < ClusterVersion::V8 {
-        return refuse("needs cluster version 8; finish the upgrade first");
-    } else if type_name.starts_with("date_") {
+    if type_name.starts_with("date_") {
         return refuse("is not supported");
     } else if within.is_some() {
         return refuse("is not supported for [nested] objects");

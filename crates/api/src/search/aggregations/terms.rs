@@ -90,7 +90,7 @@ impl Terms {
         let kind = field.map_or(Ok(FieldKind::Keyword), kind_with_doc_values)?;
         let date_format = field.and_then(Field::date_format);
         let has_addresses = match field.and_then(Field::variety) {
-            // That of another index, or one that goes by its spelling before cluster version 9.
+            // That of another index.
             Some(Variety::Ip) => listed.is_none(),
             variety => variety == Some(Variety::IpOrder),
         };

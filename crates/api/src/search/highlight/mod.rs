@@ -216,7 +216,7 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
         }
         Query::Blended(wanted, _) => mark(stretch, &mut |word| wanted.iter().any(|(_, other, _)| other == word)),
         Query::LoosePhrase(phrase) => {
-            for span in loose_occurrences(phrase, words, stretch, meter) {
+            for span in loose_occurrences(phrase, words, stretch) {
                 mark(span, &mut |word| places_of(phrase, word) != 0);
             }
         }
@@ -246,7 +246,7 @@ fn places_of(LoosePhrase { places, completions, .. }: &LoosePhrase, word: &str) 
 }
 
 /// The runs of words that hold the phrase, in a stretch and the next. They do not overlap.
-fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>, meter: Meter) -> Vec<Range<usize>> {
+fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>) -> Vec<Range<usize>> {
     if phrase.places.len() == 1 {
         return vec![stretch];
     }
@@ -264,7 +264,7 @@ fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>
         .places
         .iter()
         .map(|words| words.iter().map(|word| prefixes.iter().find(|prefix| word.starts_with(*prefix)).unwrap_or(word)));
-    let filled = filled_places(linked, meter.is_at_version_9());
+    let filled = filled_places(linked, true);
     let mut runs: Vec<Range<usize>> = Vec::new();
     for window in windows(&text, &filled).filter(|window| window.moves <= phrase.slop as usize) {
         let end_of_last = runs.last().map_or(0, |run| run.end);
