@@ -1,7 +1,7 @@
 # The review of de33e19
 
 A review of `de33e19` reproduced 70 bugs. The tables say what happened on that commit, and name the scripts that show it, which are now in the folders of
-[`testing/reproducers`](../../testing/reproducers/README.md). A ~ marks a race. [The index](../README.md#the-review-of-de33e19) leads to the fix of each.
+[`testing/reproducers`](../../testing/reproducers/README.md). A ~ marks a race. [The index](../bugs/README.md#the-review-of-de33e19) leads to the fix of each.
 
 ## A. Lost data, or a second history
 
