@@ -98,8 +98,8 @@ struct State {
     forgetful: BTreeSet<usize>,
     /// Nodes that are not part of the cluster: spares, and those that have been removed.
     off: BTreeSet<usize>,
-    /// Nodes that the operator has asked to have removed, and was not refused. No other may leave.
-    dismissed: BTreeSet<usize>,
+    /// For each node, the operator's orders to remove it that have not been refused. Without one it may not leave.
+    dismissals: BTreeMap<usize, usize>,
     /// The builds that have been installed since the founding.
     builds: BTreeMap<usize, Supported>,
     last_install: Option<Duration>,
@@ -274,13 +274,14 @@ impl Cluster {
         self.strike(node).kill();
     }
 
-    /// Lets a node leave, and tells whether that is news.
-    pub(crate) fn dismiss(&self, node: usize) -> bool {
-        self.state.lock().dismissed.insert(node)
+    /// Lets a node leave.
+    pub(crate) fn dismiss(&self, node: usize) {
+        *self.state.lock().dismissals.entry(node).or_default() += 1;
     }
 
+    /// Takes back one such leave.
     pub(crate) fn retain(&self, node: usize) {
-        self.state.lock().dismissed.remove(&node);
+        *self.state.lock().dismissals.entry(node).or_default() -= 1;
     }
 
     fn has_left(&self, node: usize) -> bool {
@@ -288,7 +289,8 @@ impl Cluster {
     }
 
     fn switch_off(&self, node: usize) {
-        assert!(self.state.lock().dismissed.contains(&node), "node {node} was removed, though nobody asked for that");
+        let is_dismissed = self.state.lock().dismissals.get(&node).is_some_and(|&orders| orders > 0);
+        assert!(is_dismissed, "node {node} was removed, though nobody asked for that");
         tracing::info!("node {node} has left, and is switched off");
         coverage::note(Landmark::NodeRemoved);
         self.state.lock().off.insert(node);

@@ -19,9 +19,9 @@ impl Cluster {
 
     /// Has a node drained. It is switched off once it has been removed. `None` if the gateway does not answer.
     pub async fn remove(&self, gateway: usize, node: usize) -> Option<Result<(), Error>> {
-        let is_first = self.dismiss(node);
+        self.dismiss(node);
         let outcome = self.order(gateway, Order::Remove(vec![self.shape.members[node].name.clone()])).await;
-        if is_first && matches!(&outcome, Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown) {
+        if matches!(&outcome, Some(Err(error)) if error.kind != ErrorKind::OutcomeUnknown) {
             self.retain(node);
         }
         outcome
@@ -38,7 +38,9 @@ impl Cluster {
         tracing::info!("the operator orders {order:?}");
         let patience = Duration::from_secs(1);
         let given = self.run_on(gateway, |gateway| async move { gateway.order(order, patience).await })?;
-        timeout(2 * patience, given).await.ok()?.ok()
+        let outcome = timeout(2 * patience, given).await.ok()?.ok()?;
+        tracing::info!("node {gateway} answers the order with {outcome:?}");
+        Some(outcome)
     }
 
     /// Waits until a gateway's status meets a condition. Panics if it does not in good time.

@@ -356,3 +356,18 @@ fn move_under_a_load(has_slow_links: fn(Roles) -> bool) {
         },
     );
 }
+
+#[test]
+fn a_node_leaves_by_one_order_though_an_earlier_one_is_refused_meanwhile() {
+    play(async |Simulation { cluster, .. }, _| {
+        let (cut_off, node) = (GATEWAYS[0], DOCUMENTS[0]);
+        // Its calls lead to a node that turns them down, so it knows that the order went nowhere.
+        let cut = cluster.impose(&MEMBERS, &[Condition::AddressTaken { by: TERMS[0], misled: vec![cut_off] }]);
+        cluster.strike(cut_off).kill();
+        sleep(SECOND).await;
+        let (refused, taken) = join(cluster.remove(cut_off, node), cluster.remove(GATEWAYS[1], node)).await;
+        assert_eq!((refused.unwrap().unwrap_err().kind, taken), (ErrorKind::Unavailable, Some(Ok(()))));
+        cluster.lift(cut);
+        cluster.await_status(GATEWAYS[1], |_| cluster.is_off(node)).await;
+    });
+}
