@@ -174,3 +174,34 @@ fn a_member_whose_seat_is_vacant_stands_in_for_a_survivor_that_has_died() {
         simulation.client().write(2).await.expect("two sound members take writes");
     });
 }
+
+/// The one member in reach may answer the gateway's round just before it learns where the other has gone.
+#[test]
+fn gateways_find_a_member_that_moves_while_a_zone_is_lost() {
+    for seed in 0..8 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let (gateways, [staying, moving]) = ([0, 6], [1, 7]);
+            let _outage = cluster.impose(&[3, 4, 5], &[Down]);
+            sleep(40 * SECOND).await;
+            cluster.relocate(&[moving], &[staying]);
+            sleep(10 * SECOND).await;
+            for gateway in gateways {
+                simulation.client().read(gateway).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_gateway_refuses_no_read_once_a_majority_is_back() {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let (gateway, absent) = (0, [4, 7]);
+            let outage = cluster.impose(&absent, &[Frozen]);
+            sleep(8 * SECOND).await;
+            assert_eq!(simulation.client().read(gateway).await.unwrap_err().kind, ErrorKind::Unavailable);
+            cluster.lift(outage);
+            simulation.client().read(gateway).await.unwrap();
+        });
+    }
+}

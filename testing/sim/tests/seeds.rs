@@ -34,13 +34,6 @@ fn the_cluster_goes_on_with_documents_of_very_uneven_size_on_tight_disks() {
     assert_holds(FIRST_TIGHT_SEED..FIRST_TIGHT_SEED + 6);
 }
 
-/// This bug is open: see `docs/open-bugs.md`. A change to the server can make the seed miss it without mending it.
-#[test]
-#[should_panic(expected = "no majority of the coordinator is in reach")]
-fn a_gateway_refuses_no_read_once_a_majority_is_back() {
-    run_seed(940_285, false);
-}
-
 #[test]
 #[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn a_seed_replays_exactly() {

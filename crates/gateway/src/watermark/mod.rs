@@ -51,6 +51,8 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_CUT_OFF: u32 = 10;
 const MIN_TICKS_UNTIL_CUT_OFF: u32 = 3;
 const TICKS_UNTIL_REFUSING: u32 = 30;
+/// The outage may have ended just before a read came. In so many further ticks, the members have all been asked again.
+const OWN_TICKS_UNTIL_REFUSING: u32 = 4;
 
 pub(crate) struct Watermarks {
     host: Host,
@@ -209,14 +211,18 @@ impl Watermarks {
     ) -> Result<(View, bool), Error> {
         let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         let mut changes = self.latest.subscribe();
+        let mut ticks_before = u32::MAX;
         loop {
             {
                 let latest = changes.borrow_and_update();
+                // The count begins anew when a round ends.
+                ticks_before = ticks_before.min(latest.ticks);
+                let is_hopeless = latest.ticks >= TICKS_UNTIL_REFUSING.max(ticks_before + OWN_TICKS_UNTIL_REFUSING);
                 let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
                 match (&latest.view, latest.held.iter().chain(&latest.view).find(|view| will_do(view))) {
                     (Some(view), _) if latest.round >= round => return Ok((view.clone(), false)),
                     (_, Some(view)) if latest.ticks >= patience => return Ok((view.clone(), true)),
-                    _ if latest.ticks >= TICKS_UNTIL_REFUSING => return Err(no_majority()),
+                    _ if is_hopeless => return Err(no_majority()),
                     _ => {}
                 }
             }
@@ -486,8 +492,9 @@ impl Watermarks {
                 }
             }
             silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
-            // Members that disagree are asked again, since a seat may get its vote back.
-            if members.len() - silent.len() > 1 {
+            // Members that disagree are asked again, since a seat may get its vote back. So is a sole one in the end,
+            // since its next roster may say where the others have moved.
+            if members.len() - silent.len() > 1 || asker == Asker::Round && patience >= MAX_HEDGE {
                 silent = Vec::from_iter(0..members.len());
             }
             to_ask = members.len();
