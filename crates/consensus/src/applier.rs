@@ -36,10 +36,6 @@ impl<S: StateMachine> Applier<S> {
         self.applied
     }
 
-    pub fn may_vacate(&self) -> bool {
-        self.machine.may_vacate()
-    }
-
     pub fn note_tenure(&self, tenure: Tenure) {
         self.machine.note_tenure(tenure);
     }

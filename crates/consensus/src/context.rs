@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use epochal_compat::ClusterVersion;
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Peer, Rpc};
 use tokio::sync::watch;
@@ -116,10 +115,9 @@ impl Context {
         *self.holders.borrow()
     }
 
-    /// Whether every replica's build is known to number its tenures.
+    /// Whether the replicas number their tenures.
     pub fn has_tenures(&self) -> bool {
-        let is_of_version_9 = self.rpc.cluster_version() >= ClusterVersion::V9;
-        !self.is_alone() && is_of_version_9 || self.holders().known != Tenures::default()
+        !self.is_alone() || self.holders().known != Tenures::default()
     }
 
     /// An operator's word is for one start, and says nothing of a replacement after that.

@@ -33,11 +33,6 @@ pub trait StateMachine: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether every replica's build knows of [vacant seats](crate::Seating). Once true, it must stay so.
-    fn may_vacate(&self) -> bool {
-        true
-    }
-
     /// Why the replica at this address must not take part with a log, given its snapshot and all commands after that,
     /// committed or not. Nothing is applied.
     fn objection(

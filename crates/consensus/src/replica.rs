@@ -263,10 +263,6 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             self.context.has_absent_returned.store(true, Relaxed);
             self.is_seating_overruled = false;
         }
-        let misses_a_peer = self.context.others().any(|peer| contact(peer) == Contact::Silent);
-        if seating == Seating::Full && misses_a_peer && !self.applier.may_vacate() {
-            return;
-        }
         self.links.share_contacts(seating);
 
         let applied = self.applier.applied();

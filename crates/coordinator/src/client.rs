@@ -188,7 +188,7 @@ impl Client {
                 replaces,
                 founding,
                 versions,
-                takes_back: Since(takes_back && self.rpc.cluster_version() >= epochal_compat::ClusterVersion::V9),
+                takes_back: Since(takes_back),
             });
             let answer = tokio::select! {
                 biased;
@@ -445,17 +445,14 @@ impl Client {
     }
 
     /// Has a proposal judged, asking as often as it takes.
-    pub async fn propose(&self, mut proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
+    pub async fn propose(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
         // The leader may be of the older build.
-        proposal.fit_refusal_to(self.roster().cluster_version);
         self.have_judged(Operation::Proposal(proposal), deadline).await
     }
 
     /// The same for a batch of nothing but reissues. Unlike a client's light writes, it does not have a load slowed for its sake.
     pub async fn propose_reissues(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
-        let can_tell = self.roster().cluster_version >= epochal_compat::ClusterVersion::V8;
-        self.have_judged(if can_tell { Operation::Reissues(proposal) } else { Operation::Proposal(proposal) }, deadline)
-            .await
+        self.have_judged(Operation::Reissues(proposal), deadline).await
     }
 
     async fn have_judged(&self, proposal: Operation, deadline: Instant) -> Result<Verdict, Unanswered> {

@@ -37,8 +37,8 @@ pub use job::{
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
-    MAX_LEAD_OF_TICK, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share,
-    Stride, Transfer, Verdict,
+    Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share, Stride, Transfer,
+    Verdict,
 };
 pub use revision::{FormerIndex, RecentHistory, Revision};
 pub use roster::{Move, Room, Roster, SpaceReport};

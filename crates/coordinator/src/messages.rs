@@ -252,7 +252,7 @@ pub struct Watermark {
     pub announced: Since<6, Epoch>,
     /// What is needed to [complete](Catalog::complete) the catalog.
     pub omitted: Since<7, Omitted>,
-    /// What `now` means at each epoch that the asker may read on this answer's word, up to `sealed`.
+    /// No longer used.
     pub times_of_day: Since<7, Vec<(Epoch, WallTime)>>,
     /// Unused, like [`ReadWatermark::expired`].
     pub expired: Since<7, Epoch>,

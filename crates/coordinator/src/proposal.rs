@@ -172,7 +172,7 @@ pub enum Intent {
     RemapAll(Vec<(Target, MappingChange)>),
     /// Change nothing, but be given a verdict, as on a key. From version 7.
     Nothing,
-    /// Do nothing but have an epoch sealed whose time of day is this one, or a little later. Only at version 7.
+    /// No longer proposed.
     Tick(WallTime),
     /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one. From version 7.
     Attach(Pin, Arc<str>),
@@ -180,7 +180,7 @@ pub enum Intent {
     CreateToFill(String, Sharding, Schema, Box<Fill>),
     /// Begin, advance or end fills. From version 8.
     ChangeFills(FillChange),
-    /// Take note that an index that is being converted has no live version below this one. From version 8.
+    /// No longer proposed.
     AdvanceConversion(IndexId, Seq),
     /// Like [`Intent::Bookmark`], for a request that is or may become a job. From version 8.
     KeepStep(Box<JobStep>),
@@ -212,9 +212,6 @@ pub enum Intent {
     /// Notes that an export of these indexes has begun whose slices go by the id. From version 9.
     SliceById(Vec<IndexId>),
 }
-
-/// A tick's time of day may be so much later than it asks for, so that it can share an epoch with others.
-pub const MAX_LEAD_OF_TICK: Duration = Duration::from_millis(150);
 
 /// As many older rows as one epoch should transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -332,7 +329,7 @@ pub enum Outcome {
     Needless(Epoch, Since<8, Application>),
     /// The latest bookmark under the key.
     Bookmarked(Bookmark),
-    /// The epoch's time of day.
+    /// No longer given.
     Ticked(Option<WallTime>),
     /// Where a job stands.
     Job(Box<JobState>),

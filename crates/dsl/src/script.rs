@@ -101,8 +101,7 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     }
     let source = resolve(source, id, lang, meter)??;
     meter.spend(Runner::idle_bytes(&source, &params))?;
-    let script =
-        epochal_script::bind(meter.cluster_version, &source, params, variables, schema, WallTime(meter.now()))?;
+    let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
     meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
     Ok(script.into())
 }

@@ -10,7 +10,6 @@
 
 use crate::budget::{Budget, Payer};
 use crate::edit::{Edited, Editor};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::Portion;
 use epochal_model::{Action, EpochHead, Index, Seq};
 use epochal_platform::Host;
@@ -46,7 +45,7 @@ impl Editor<'_> {
         items: &[(&ItemRef, Payer)],
         budget: &mut Budget,
     ) -> Edited {
-        let Some(chunks) = cut(host, head, first_seq, items) else {
+        let Some(chunks) = cut(host, first_seq, items) else {
             return self.edit_chunk(host, (index, head), before, first_seq, items, budget);
         };
         if let Some(oversight) = &mut self.oversight {
@@ -94,16 +93,11 @@ fn weight(item: &ItemRef) -> u64 {
 
 /// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for those that follow a [leader](leaders)
 /// to an earlier one. So new documents get their seqs in the order in which they were sent.
-fn cut<'a>(
-    host: &Host,
-    head: &EpochHead,
-    mut next_seq: Seq,
-    items: &[(&'a ItemRef<'a>, Payer)],
-) -> Option<Vec<Chunk<'a>>> {
+fn cut<'a>(host: &Host, mut next_seq: Seq, items: &[(&'a ItemRef<'a>, Payer)]) -> Option<Vec<Chunk<'a>>> {
     let total: u64 = items.iter().map(|(item, _)| weight(item)).sum();
     // A simulation shrinks the limit for all of its nodes alike.
     let count = (total / host.limit(CHUNK_WEIGHT) as u64).min(MAX_CHUNKS.min(items.len()) as u64);
-    if count < 2 || head.cluster_version.0 < ClusterVersion::V8 {
+    if count < 2 {
         return None;
     }
     let mut chunks = Vec::from_iter((0..count).map(|_| Chunk::default()));

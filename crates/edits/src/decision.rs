@@ -1,7 +1,6 @@
 //! What one write does to a document, given its old version: the conditions, the merge or the script, and the new number.
 
 use crate::documents::{Stamp, Version};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_SOURCE_BYTES};
 use epochal_model::{Action, Change, Epoch, Error, ErrorKind, ExternalVersion, ScriptedUpdate, Update, Written};
 use epochal_routes::messages::ItemRef;
@@ -20,7 +19,6 @@ type RunScript<'a> = &'a dyn Fn(&ScriptedUpdate<&[u8]>, Context) -> Result<Scrip
 /// What a decision goes by, beside the write and its document.
 #[derive(Clone, Copy)]
 pub(crate) struct Rules<'a> {
-    pub version: ClusterVersion,
     /// A copy may be about to replace the documents from before this epoch.
     pub copy_began: Option<Epoch>,
     /// Whether a restore or a copy may be loading the index.
@@ -39,7 +37,6 @@ pub(crate) fn decide<'a>(
     // Whatever a cluster holds, a restore takes. It gives each document its version.
     let is_restored = rules.may_be_filled && item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
     if let Effect::Store(source) = &effect
-        && rules.version >= ClusterVersion::V9
         && !(is_restored || mirrors(item))
     {
         check_doc_count(source, old.and_then(|old| old.source.as_deref()))?;
@@ -51,7 +48,7 @@ fn effect_of<'a>(
     item: &ItemRef<'a>,
     old: Option<&Version>,
     deletion: Option<Stamp>,
-    Rules { version: rules, copy_began, run, .. }: Rules,
+    Rules { copy_began, run, .. }: Rules,
     meter: &CostMeter,
 ) -> Result<Effect<'a>, Error> {
     let id = item.id;
@@ -63,7 +60,7 @@ fn effect_of<'a>(
     let live = old.and_then(|old| Some((old, old.source.as_deref()?)));
     // Only a restore or a copy gives a version to a create, or together with a seqNo. It passes no deletion but one that it names.
     let has_version = item.extras.as_ref().is_some_and(|extras| extras.version.is_some());
-    if let Some(stamp) = deletion.filter(|_| has_version && rules >= ClusterVersion::V7) {
+    if let Some(stamp) = deletion.filter(|_| has_version) {
         match item.action {
             Action::Create(_) => {
                 return conflict(format!(
@@ -101,7 +98,7 @@ fn effect_of<'a>(
             check_size(update.patch)?;
             // Only a new version tells the copy that a client wants the document as it is.
             let detects_noop = update.detect_noop && copy_began.is_none_or(|began| old.stamp.epoch >= began);
-            Ok(match merge_metered(source, update.patch, rules, meter)? {
+            Ok(match merge_metered(source, update.patch, meter)? {
                 Some(merged) => Effect::Store(merged.into()),
                 None if !detects_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),

@@ -5,7 +5,7 @@
 //! restore or a copy may come to is kept for much longer, but then means nothing to anybody else.
 
 use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{
     Change, ColumnId, Document, Epoch, EpochHead, Fill, LogTime, Schema, Seq, SourceFilter, Written, read_duration,
 };
@@ -109,8 +109,8 @@ impl Stamp {
     }
 }
 
-fn tombstone_ttl(schema: &Schema, rules: ClusterVersion) -> Duration {
-    let setting = schema.settings.get(Schema::GC_DELETES).filter(|_| rules >= ClusterVersion::V9);
+fn tombstone_ttl(schema: &Schema) -> Duration {
+    let setting = schema.settings.get(Schema::GC_DELETES);
     let wanted = setting.and_then(|text| read_duration(&text.trim().to_ascii_lowercase()));
     wanted.unwrap_or_default().saturating_add(TOMBSTONE_SLACK).clamp(TOMBSTONE_TTL, MAX_TOMBSTONE_TTL)
 }
@@ -151,7 +151,7 @@ pub(crate) fn store(
             rows.blob(source);
         }
         None => {
-            let until = head.time + tombstone_ttl(schema, head.cluster_version.0);
+            let until = head.time + tombstone_ttl(schema);
             rows.number(DELETED_UNTIL, until.0 as i64);
             rows.expires(if is_being_filled { until.max(head.time + Fill::DELETIONS_KEPT) } else { until });
         }

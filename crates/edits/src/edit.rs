@@ -14,7 +14,6 @@ use crate::prices::{self, GroupRows};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use crate::{foresight, scripted};
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
@@ -119,8 +118,7 @@ impl<'o> Editor<'o> {
             group_rows: GroupRows::new(index),
             documents,
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
-            postings: Indexers::with_capacity(index, head.cluster_version.0, items.len())
-                .sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
+            postings: Indexers::with_capacity(index, items.len()).sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
             surcharge: 0,
         };
         let prepaid = items.iter().filter_map(|(item, _)| foresight::prepaid(item));
@@ -134,7 +132,7 @@ impl<'o> Editor<'o> {
                 edit.is_needed_again = is_written_again.next() == Some(true) || self.is_in_doubt(item);
                 let outcome = edit.apply_in_order(item, payer, row, self);
                 edit.tell_salvage(outcome.as_ref().map(|(written, _)| written.change), item, row, self);
-                outcome.map_err(|error| error.at(head.cluster_version.0))
+                outcome
             }));
         }
         self.blob.clear();
@@ -144,11 +142,11 @@ impl<'o> Editor<'o> {
     }
 }
 
-/// What an update's answer has of a source. From cluster version 9 the mapping's filter is applied here, since a retry may
+/// What an update's answer has of a source. The mapping's filter is applied here, since a retry may
 /// be given the result when the mapping is gone.
-fn as_shown(source: &[u8], schema: &Schema, rules: ClusterVersion, meter: &CostMeter) -> Result<Option<Bytes>, Error> {
-    meter.charge(prices::of_showing(source, schema, rules))?;
-    match if rules >= ClusterVersion::V9 { &schema.options.0.source } else { &SourceFilter::All } {
+fn as_shown(source: &[u8], schema: &Schema, meter: &CostMeter) -> Result<Option<Bytes>, Error> {
+    meter.charge(prices::of_showing(source, schema))?;
+    match &schema.options.0.source {
         SourceFilter::All => Ok(Some(Bytes::copy_from_slice(source))),
         SourceFilter::Nothing => Ok(None),
         filter => {
@@ -193,7 +191,7 @@ impl<'a> Edit<'a> {
         self.pay_for(item, payer, row, buffers).inspect_err(|error| {
             // The budget itself refuses all that follows an item for which it had no room, unless that is prepaid.
             let is_up_to_the_budget = error.kind == ErrorKind::NoRoom && foresight::prepaid(item).is_none();
-            if !is_up_to_the_budget && error.kind.at(self.head.cluster_version.0).is_temporary() {
+            if !is_up_to_the_budget && error.kind.is_temporary() {
                 self.held_back.insert((payer, item.id), error.clone());
             }
         })
@@ -248,8 +246,7 @@ impl<'a> Edit<'a> {
             },
             cost: first_cost + meter.spent() + of_texts + self.surcharge,
             distinct_keywords: self.postings.distinct_keywords() - known_keywords,
-            columns: (self.head.cluster_version.0 >= ClusterVersion::V9)
-                .then(|| self.group_rows.columns(self.index.id)),
+            columns: Some(self.group_rows.columns(self.index.id)),
         });
         outcome
     }
@@ -306,7 +303,7 @@ impl<'a> Edit<'a> {
             return Err(error.clone());
         }
         let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
-            Some(source) => as_shown(source, schema, self.head.cluster_version.0, meter),
+            Some(source) => as_shown(source, schema, meter),
             None => Ok(None),
         };
 
@@ -315,7 +312,6 @@ impl<'a> Edit<'a> {
         let effect = match item.action {
             _ if !buffers.oversight.as_ref().is_some_and(|it| it.is_borne_out(item)) => {
                 let rules = Rules {
-                    version: self.head.cluster_version.0,
                     copy_began: filling.and_then(|filling| filling.replaces_before),
                     may_be_filled: filling.is_some(),
                     run: &|update, context| scripted::run(update, context, is_guarded, self.index, self.head, meter),
@@ -336,7 +332,7 @@ impl<'a> Edit<'a> {
         let is_patched = live.is_some() && matches!(item.action, Action::Update(_));
         if let Some(merged) = source.as_deref().filter(|_| is_patched && filling.is_some_and(|it| it.suspends_rules)) {
             let leave = |_| meter.charge(prices::KEYS_AT_A_GLANCE * (schema.fields.len() + schema.objects.len()));
-            let mut discovery = Discovery::at(self.head.cluster_version.0, schema).without_rules(true);
+            let mut discovery = Discovery::new(schema).without_rules(true);
             guarded(|| discovery.read_with_leave(merged, &leave, |_, _| Ok(())))?;
         }
         if let Some(source) = source.as_deref().filter(|_| is_guarded && !matches!(item.action, Action::Script(_))) {
@@ -363,23 +359,15 @@ impl<'a> Edit<'a> {
             }
             (None, source) => {
                 let precedent = match extras.and_then(|extras| extras.provenance.0.as_ref()) {
-                    _ if self.head.cluster_version.0 < ClusterVersion::V7 => None,
                     Some(provenance) => Some(Precedent::Provenance(provenance)),
                     None => live.map(|(old, source)| Precedent::Version(old, source)),
                 };
-                let mut pricing = Pricing {
-                    rules: self.head.cluster_version.0,
-                    schema,
-                    group_rows: &mut self.group_rows,
-                    surcharge: &mut self.surcharge,
-                    for_outgrown,
-                };
+                let mut pricing =
+                    Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge, for_outgrown };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
                 let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
                 // Any routing reaches a document that has none. A patch must not hide it from those who give none.
-                let stays_unrouted = item.action.is_update()
-                    && live.is_some_and(|(old, _)| old.routing.is_none())
-                    && self.head.cluster_version.0 >= ClusterVersion::V7;
+                let stays_unrouted = item.action.is_update() && live.is_some_and(|(old, _)| old.routing.is_none());
                 let routing = routing(item).filter(|_| !stays_unrouted).map(Cow::Borrowed);
                 let original = extras.and_then(|extras| extras.original.0).filter(|_| source.is_some());
                 let (seq, original_epoch) = (original.map_or(seq, |it| it.seq), original.map(|it| it.epoch));
@@ -387,12 +375,12 @@ impl<'a> Edit<'a> {
             }
         };
 
-        let is_wide = cost_of_rows as u64 > MAX_COST_OF_USUAL_ROWS && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let is_wide = cost_of_rows as u64 > MAX_COST_OF_USUAL_ROWS;
         let width = if is_wide { Width::Wide } else { Width::Usual };
 
-        let keeps_seq = item.action == Action::Reissue && self.head.cluster_version.0 >= ClusterVersion::V7;
+        let keeps_seq = item.action == Action::Reissue;
         let original = extras.and_then(|extras| extras.original.0);
-        let original_seq = original.filter(|_| self.head.cluster_version.0 >= ClusterVersion::V9).map(|it| it.seq);
+        let original_seq = original.map(|it| it.seq);
         let kept_seq = match live.filter(|_| keeps_seq) {
             Some((old, _)) => Some(KeptSeq::Reissued(old.kept_seq.map_or(old.seq, KeptSeq::seq))),
             // Searches take a row's own seq for an upper bound of this.
@@ -400,9 +388,8 @@ impl<'a> Edit<'a> {
         };
 
         // It has been paid for, so from here on things change: first the postings, and then the row.
-        let is_cut_down = self.head.cluster_version.0 >= ClusterVersion::V9
-            && live.is_some_and(|(old, _)| size_if_outgrown(old.cost).is_some())
-            && size_if_outgrown(cost).is_none();
+        let is_cut_down =
+            live.is_some_and(|(old, _)| size_if_outgrown(old.cost).is_some()) && size_if_outgrown(cost).is_none();
         let lighter = is_cut_down.then(|| without_copies_of_numbers(schema));
         let of_old = lighter.as_deref().unwrap_or(schema);
         let change = match (live, &source) {
@@ -428,7 +415,6 @@ impl<'a> Edit<'a> {
         }
 
         if let Some(recorder) = &mut self.recorder
-            && (change != Change::NotFound || self.head.cluster_version.0 >= ClusterVersion::V9)
             && item.action != Action::Reissue
         {
             let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());

@@ -6,7 +6,7 @@ use crate::documents::{Stamp, Version};
 use crate::panics::guarded;
 use crate::prices::{GroupRows, KEYS_AT_A_GLANCE, of_showing};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::cost::{CostMeter, Grant, MAX_GROWN_COST, is_too_costly};
 use epochal_model::{ColumnId, Document, Epoch, EpochHead, Error, ErrorKind, Index, Prepaid, Schema, Seq, Write};
 use epochal_routes::messages::ItemRef;
@@ -26,7 +26,6 @@ pub fn foresee(
     write: &Write,
     old: Option<&Document>,
     index: &Index,
-    version: ClusterVersion,
     copy_began: Option<Epoch>,
     meter: &CostMeter,
 ) -> Option<Document> {
@@ -42,10 +41,9 @@ pub fn foresee(
     let extras = write.extras.as_deref();
     let number = next_number(id, met.as_ref(), extras.and_then(|extras| extras.version)).ok()?;
     let rules = Rules {
-        version,
         copy_began,
         may_be_filled: true,
-        run: &|update, context| run_update(version, update, Context { index: &index.name, ..context }, meter),
+        run: &|update, context| run_update(update, Context { index: &index.name, ..context }, meter),
     };
     let source = match guarded(|| decide(&item, met.as_ref(), deletion, rules, meter)).ok()? {
         Effect::Store(source) => Some(check_size(&source).ok().map(|()| source.into_owned().into())?),
@@ -93,7 +91,6 @@ pub fn forecast(
     write: &Write,
     (old, source): (Option<&Document>, Option<&[u8]>),
     (index, schema): (&Index, &Schema),
-    version: ClusterVersion,
     grant: Grant,
 ) -> Option<Forecast> {
     let (limit, for_outgrown) = (grant.allowance, ForOutgrown::of(grant));
@@ -101,7 +98,7 @@ pub fn forecast(
     let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
     let old_cost = old.as_ref().map_or(0, |old| old.cost);
     let shown = source.or(live.map(|(_, source)| source)).filter(|_| extras.is_some_and(|extras| extras.show));
-    let cost = cost_of_replacing(old_cost) + shown.map_or(0, |shown| of_showing(shown, schema, version)) as u64;
+    let cost = cost_of_replacing(old_cost) + shown.map_or(0, |shown| of_showing(shown, schema)) as u64;
     if size_if_outgrown(old_cost).is_some() && for_outgrown.is_none() {
         return None;
     }
@@ -109,12 +106,10 @@ pub fn forecast(
 
     let provenance = extras.and_then(|extras| extras.provenance.0.as_ref()).map(Precedent::Provenance);
     let precedent = provenance.or(live.map(|(old, source)| Precedent::Version(old, source)));
-    // Before version 9, no partition tells what a version has cost.
-    let usable = precedent.filter(|_| limit >= MAX_GROWN_COST && version >= ClusterVersion::V9);
+    let usable = precedent.filter(|_| limit >= MAX_GROWN_COST);
     let (mut analysis, meter) = (Analysis::default(), CostMeter::new(limit));
     let (group_rows, surcharge) = (&mut GroupRows::new(index), &mut 0);
-    // What only version 7 refuses is left for a partition to say.
-    let mut pricing = Pricing { rules: version.max(ClusterVersion::V8), schema, group_rows, surcharge, for_outgrown };
+    let mut pricing = Pricing { schema, group_rows, surcharge, for_outgrown };
     let outcome = pricing.analyse(source, usable, &mut analysis, &meter).map(|(kept, _)| kept);
     let is_open = |error: &Error| {
         let may_be_excused = precedent.is_some() && usable.is_none();
@@ -162,7 +157,7 @@ pub(crate) fn look_closely<T: Default>(
         let paths = schema.fields.len() + schema.objects.len();
         meter.charge(paths * (source.len() / BYTES_FOR_A_KEY).min(KEYS_AT_A_GLANCE))?;
         let leave = |bytes: usize| meter.charge(KEYS_AT_A_GLANCE * paths + 2 * bytes);
-        let mut discovery = Discovery::at(head.cluster_version.0, schema).without_rules(lacks_rules);
+        let mut discovery = Discovery::new(schema).without_rules(lacks_rules);
         if discovery.may_grow_by(source, &leave) {
             meter.charge(8 * schema.weight())?;
             found = look(discovery, &leave)?;

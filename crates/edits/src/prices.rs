@@ -1,7 +1,6 @@
 //! What the partition's own part of a write costs, and the rows that it makes in the groups. Reading and merging a
 //! source are charged where they are done. The unit is that of [`epochal_model::cost`].
 
-use epochal_compat::ClusterVersion;
 use epochal_model::{ColumnId, Index, IndexId, Schema, SourceFilter};
 use epochal_source::{Analysis, Covered};
 
@@ -37,9 +36,9 @@ pub(crate) const COLUMN: usize = 1500;
 pub(crate) const FREE_COLUMNS: usize = 10_000;
 
 /// The price of sending a source back to its client.
-pub(crate) fn of_showing(source: &[u8], schema: &Schema, rules: ClusterVersion) -> usize {
+pub(crate) fn of_showing(source: &[u8], schema: &Schema) -> usize {
     let filter = &schema.options.0.source;
-    let is_filtered = rules >= ClusterVersion::V9 && matches!(filter, SourceFilter::Paths { .. });
+    let is_filtered = matches!(filter, SourceFilter::Paths { .. });
     let scans = if is_filtered { filter.scans() } else { 0 };
     SHOWN_BYTE * source.len() + SCANNED_BYTE * scans * (source.len() + BYTES_OF_PREPARING_A_SCAN)
 }

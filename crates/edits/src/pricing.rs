@@ -5,7 +5,6 @@ use crate::decision::check_size;
 use crate::documents::Version;
 use crate::panics::read_guarded;
 use crate::prices::{self, GroupRows, Quote};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{
     CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_OUTGROWN_COST_BESIDE_WRITES, is_too_costly,
     too_costly, too_far_outgrown, too_far_outgrown_beside_writes,
@@ -29,7 +28,6 @@ pub(crate) enum Precedent<'a> {
 
 /// What a new source's price depends on, or adds to.
 pub(crate) struct Pricing<'a> {
-    pub rules: ClusterVersion,
     pub schema: &'a Schema,
     pub group_rows: &'a mut GroupRows,
     pub surcharge: &'a mut u64,
@@ -177,7 +175,7 @@ impl Pricing<'_> {
 
     fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
         meter.charge(prices::SOURCE_BYTE * source.len())?;
-        read_guarded(analysis, |it| it.read_by_rules_of(self.rules, schema, source, meter))?;
+        read_guarded(analysis, |it| it.read_metered(schema, source, meter))?;
         Ok(self.group_rows.quote(analysis))
     }
 }

@@ -16,7 +16,7 @@ pub(crate) fn run(
     head: &EpochHead,
     meter: &CostMeter,
 ) -> Result<Edit, Error> {
-    let edit = run_update(head.cluster_version.0, update, Context { index: &index.name, ..context }, meter)?;
+    let edit = run_update(update, Context { index: &index.name, ..context }, meter)?;
     if let Edit::Store(source) = &edit {
         look_closely(source, index, head, meter, |mut discovery, leave| {
             discovery.read_with_leave(source, leave, |_, _| Ok(()))?;

@@ -1,7 +1,7 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
 use crate::partition::{Applied, Partition, item, patch, put};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
 use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Provenance};
 use epochal_routes::messages::Item;
@@ -163,12 +163,8 @@ fn codes(count: usize) -> Json {
 #[tokio::test]
 async fn more_groups_leave_a_document_editable_and_restorable_but_give_it_no_more_room() {
     let mut partition = Partition::new(json!({"codes": {"type": "keyword"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V6);
     assert_eq!(partition.apply(&[vec![put("a", &codes(160_000)), put("small", &codes(1))]]).outcomes, [[Ok(1), Ok(1)]]);
     partition.index.groups = Grouping::founding(6);
-    assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 1}))]]).outcomes, [[TOO_COSTLY]]);
-
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     let restored = Extras { provenance: Since(Some(Provenance::Backup)), ..Extras::default() };
     for (write, outcome) in [
         (patch("a", codes(165_000)), Ok(2)),
@@ -187,7 +183,6 @@ async fn more_groups_leave_a_document_editable_and_restorable_but_give_it_no_mor
 #[tokio::test]
 async fn the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups() {
     let mut partition = Partition::new(json!({"codes": {"type": "keyword"}, "sizes": {"type": "long"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     partition.index.groups = Grouping::founding(8);
     partition.grant = alone(768);
     let mut document = codes(600);
@@ -201,7 +196,6 @@ async fn the_values_of_a_document_of_half_the_limit_are_made_once_for_all_groups
 async fn a_wider_mapping_leaves_a_document_editable() {
     let mut fields = json!({"parts": {"properties": {"n": {"type": "long"}}}});
     let mut partition = Partition::new(fields.clone()).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     let document = json!({"parts": vec![json!({"n": 1, "x": 1}); 300_000]});
     assert_eq!(partition.apply(&[vec![put("a", &document)]]).outcomes, [[Ok(1)]]);
     (0..990).for_each(|n| fields[format!("f{n}")] = json!({"type": "long"}));
@@ -222,7 +216,6 @@ fn alone(megabytes: usize) -> Option<Grant> {
 #[tokio::test]
 async fn an_outgrown_document_is_written_only_alone_and_within_the_memory_of_the_nodes() {
     let mut partition = Partition::new(json!({"text": {"type": "text"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     // Each field charges 6 million for it, and takes hardly any time.
     let text = |millions: usize| json!({"text": "-".repeat(millions * 1_000_000)});
     assert_eq!(partition.apply(&[vec![put("a", &text(1))]]).outcomes, [[Ok(1)]]);
@@ -250,7 +243,6 @@ async fn an_outgrown_document_is_written_only_alone_and_within_the_memory_of_the
 async fn any_number_of_groups_leave_a_document_editable_but_later_fields_may_not_multiply_that() {
     let keyword = json!({"type": "keyword", "index": false});
     let mut partition = Partition::new(json!({"codes": keyword, "text": {"type": "text"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     // Each group charges 40 million for them.
     let codes = json!({"codes": Vec::from_iter((0..330).map(|n| format!("{n:03}{}", "x".repeat(30_000)))), "text": "a b c d e f g h i j k l m n o p"});
     partition.index.groups = Grouping::founding(1);
@@ -293,7 +285,6 @@ fn copies_of_codes(count: usize) -> impl Iterator<Item = Field> {
 #[tokio::test]
 async fn later_words_may_not_carry_a_large_row_into_every_group() {
     let mut partition = Partition::new(json!({"codes": {"type": "keyword", "index": false}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     partition.index.groups = Grouping::founding(32);
     partition.index.schema.fields.extend(copies_of_codes(1));
     assert_eq!(partition.apply(&[vec![put("a", &codes_and_words())]]).outcomes, [[Ok(1)]]);
@@ -316,7 +307,6 @@ async fn later_words_may_not_carry_a_large_row_into_every_group() {
 async fn a_copy_is_excused_only_the_fields_that_its_original_was_indexed_in() {
     let mut partition =
         Partition::new(json!({"codes": {"type": "keyword", "index": false}, "text": {"type": "text"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V7);
     partition.index.groups = Grouping::founding(16);
     partition.index.schema.fields.extend(copies_of_codes(1));
     partition.grant = alone(768);
@@ -331,7 +321,6 @@ async fn a_copy_is_excused_only_the_fields_that_its_original_was_indexed_in() {
 #[tokio::test]
 async fn beside_writes_a_far_outgrown_document_is_shortened_or_deleted_but_not_indexed_at_its_size_again() {
     let mut partition = Partition::new(json!({"text": {"type": "text"}})).await;
-    partition.head.cluster_version = Since(ClusterVersion::V9);
     let text = |thousands: usize| json!({"text": "-".repeat(thousands * 1000)});
     partition.apply(&[vec![put("a", &text(1000)), put("b", &text(1000))]]);
     let copy = |n| Field { path: "text".into(), ..Field::new(&format!("text.copy{n}"), FieldKind::Text) };
@@ -352,12 +341,11 @@ async fn beside_writes_a_far_outgrown_document_is_shortened_or_deleted_but_not_i
 
 #[tokio::test]
 async fn the_deletion_of_an_outgrown_document_takes_back_the_same_postings_without_reading_its_numbers() {
-    let digest = async |version| {
+    let digest = async {
         let copies = json!({"wide": {"type": "double"}, "word": {"type": "keyword"}});
         let number = json!({"type": "long", "fields": copies, "copy_to": "all"});
         let mut partition =
             Partition::new(json!({"text": {"type": "text"}, "all": {"type": "text"}, "n": number})).await;
-        partition.head.cluster_version = Since(version);
         partition.apply(&[vec![put("a", &json!({"text": "-".repeat(1_000_000) + " oak"}))]]);
         let copy = |n| Field { path: "text".into(), ..Field::new(&format!("text.copy{n}"), FieldKind::Text) };
         widen(&mut partition, (0..125).map(copy));
@@ -365,5 +353,6 @@ async fn the_deletion_of_an_outgrown_document_takes_back_the_same_postings_witho
         assert_eq!(partition.apply(&[vec![patch("a", json!({"n": [1, 2]}))]]).outcomes, [[Ok(2)]]);
         partition.apply(&[vec![item("a", Action::Delete)]]).digest
     };
-    assert_eq!(digest(ClusterVersion::V8).await, digest(ClusterVersion::V9).await);
+    // That of a build which read the numbers again.
+    assert_eq!(digest.await, 0);
 }

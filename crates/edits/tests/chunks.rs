@@ -1,7 +1,6 @@
 //! A large epoch comes to the same bytes on any number of threads.
 
 use crate::partition::{Applied, Partition, item, patch, put};
-use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Action, ErrorKind, cost::Grant};
 use epochal_routes::messages::Item;
 use serde_json::json;
@@ -28,14 +27,18 @@ fn requests(seed: u64) -> Vec<Vec<Item>> {
     all.map(|numbers| numbers.map(write).collect()).collect()
 }
 
-fn apply(threads: usize, version: ClusterVersion, grant: Option<Grant>) -> Vec<Applied> {
+fn apply<T>(threads: usize, grant: Option<Grant>, epoch: impl Fn(&mut Partition, Vec<Vec<Item>>) -> T) -> Vec<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).build().unwrap();
     runtime.block_on(async {
         let fields = json!({"title": {"type": "text"}, "tags": {"type": "keyword"}, "price": {"type": "integer"}});
         let mut partition = Partition::new(fields).await;
-        (partition.head.cluster_version, partition.grant) = (Since(version), grant);
-        (0..3).map(|seed| partition.apply(&requests(seed))).collect()
+        partition.grant = grant;
+        (0..3).map(|seed| epoch(&mut partition, requests(seed))).collect()
     })
+}
+
+fn at_once(partition: &mut Partition, requests: Vec<Vec<Item>>) -> Applied {
+    partition.apply(&requests)
 }
 
 #[test]
@@ -43,7 +46,7 @@ fn threads_change_no_byte_wherever_the_budget_runs_out() {
     let mut refusals = Vec::new();
     for millions in [0, 1, 5, 10, 15, 20, 25, 30, 1000] {
         let grant = Grant { allowance: millions * 1_000_000, max_draw: 100_000, ..Grant::default() };
-        let [alone, together] = [1, 4].map(|threads| apply(threads, ClusterVersion::V8, Some(grant)));
+        let [alone, together] = [1, 4].map(|threads| apply(threads, Some(grant), at_once));
         for (alone, together) in alone.iter().zip(&together) {
             assert_eq!((alone.chunks, together.chunks), (8, 8));
             assert!(alone.outcomes == together.outcomes && alone.digest == together.digest, "{millions} million");
@@ -55,10 +58,15 @@ fn threads_change_no_byte_wherever_the_budget_runs_out() {
 }
 
 #[test]
-fn chunks_change_no_result_and_begin_with_version_8() {
-    let [whole, cut] = [ClusterVersion::V7, ClusterVersion::V8].map(|version| apply(4, version, None));
-    for (whole, cut) in whole.iter().zip(&cut) {
-        assert_eq!((whole.chunks, cut.chunks), (1, 8));
-        assert!(whole.outcomes == cut.outcomes);
+fn chunks_change_no_result() {
+    let in_small_epochs = |partition: &mut Partition, requests: Vec<Vec<Item>>| {
+        let mut items = requests.into_iter().flatten();
+        let parts = std::iter::from_fn(|| Some(Vec::from_iter(items.by_ref().take(50))).filter(|it| !it.is_empty()));
+        let epochs = parts.map(|items| partition.apply(&[items]));
+        Vec::from_iter(epochs.inspect(|it| assert_eq!(it.chunks, 1)).flat_map(|it| it.outcomes.concat()))
+    };
+    for (whole, cut) in apply(4, None, in_small_epochs).iter().zip(apply(4, None, at_once)) {
+        assert_eq!(cut.chunks, 8);
+        assert!(*whole == cut.outcomes.concat());
     }
 }

@@ -58,11 +58,9 @@ async fn fingerprint(version: ClusterVersion) -> String {
     ];
     let applied = epochs.map(|items| partition.apply(&[items])).map(|it| (it.digest, it.outcomes));
     let mut outcome = format!("{applied:?}");
-    if version >= ClusterVersion::V8 {
-        // Only so many writes make feeds that are striped.
-        let many = Vec::from_iter((100..900).map(|number| put(&number.to_string(), &listing(number + 1))));
-        outcome += &partition.apply(&[many]).digest.to_string();
-    }
+    // Only so many writes make feeds that are striped.
+    let many = Vec::from_iter((100..900).map(|number| put(&number.to_string(), &listing(number + 1))));
+    outcome += &partition.apply(&[many]).digest.to_string();
     format!("cluster version {version}: {:016x}\n", xxh3_64(outcome.as_bytes()))
 }
 
@@ -81,7 +79,9 @@ fn record(name: &str) -> PathBuf {
 /// The release has a line for each version at which it can work beside this build.
 fn assert_as_released(fingerprints: &str) {
     let released = fs::read_to_string(record("released-epochs.txt")).unwrap_or_default();
-    let is_kept = released.lines().all(|line| fingerprints.contains(line));
+    let is_served =
+        |line: &&str| (0..Supported::BUILD.oldest.0).all(|old| !line.starts_with(&format!("cluster version {old}:")));
+    let is_kept = released.lines().filter(is_served).all(|line| fingerprints.contains(line));
     assert!(is_kept, "The last release applies these epochs differently. See docs/changing-formats.md.");
 }
 

@@ -1,7 +1,6 @@
 //! A panic over one item fails that item, and not its epoch.
 
 use crate::partition::{Partition, item, patch, put};
-use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Action, ErrorKind, ScriptedUpdate, WallTime};
 use serde_json::json;
 
@@ -14,7 +13,6 @@ const PANICS: &str = "def s = ctx._source;
 async fn a_script_that_panics_fails_its_item_and_changes_nothing() {
     let apply = async |script: &'static str| {
         let mut partition = Partition::new(json!({"stock": {"type": "long"}})).await;
-        partition.head.cluster_version = Since(ClusterVersion::V8);
         let (script, params) = (script.into(), "{}".into());
         let update = ScriptedUpdate { script, params, upsert: None, runs_on_upsert: false, now: WallTime(0) };
         partition.apply(&[vec![

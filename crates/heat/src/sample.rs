@@ -3,7 +3,7 @@
 //! It takes no account of splits, so a sample stays true when placements change.
 
 use crate::common_words::SignedWords;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{FieldId, FieldKind, GroupId, Index, Query, Signature, SignedWord, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -130,13 +130,6 @@ impl Counter {
 }
 
 impl Sample {
-    /// Leaves out what a sample of writes cannot have in a cluster of some version.
-    pub fn fit_to(&mut self, version: ClusterVersion) {
-        if version < ClusterVersion::V8 {
-            self.covering_by_home = Since::default();
-        }
-    }
-
     /// The postings of a mean shard.
     pub(crate) fn mean(&self) -> f64 {
         self.by_home.iter().sum::<u64>() as f64 / self.by_home.len().max(1) as f64

@@ -10,7 +10,6 @@ mod short_texts;
 pub use regrouping::Indexers;
 
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_model::{ColumnId, FieldId, Grouping, Headed, Index, Mark, Seq, Slot, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::{ChangeWriter, Key};
@@ -27,7 +26,8 @@ const MAX_FORESEEN: usize = 2048;
 /// A version gets a row, with all of its covered columns, in each group that has one of its terms. The work for a
 /// version depends on its terms alone, however many groups there are.
 pub struct Indexer {
-    version: ClusterVersion,
+    /// See [`Indexers::plain`].
+    is_plain: bool,
     /// See [`ChangeWriter::finish_as_feed`].
     striped_from: usize,
     placer: Placer,
@@ -54,7 +54,7 @@ pub struct Indexer {
 pub enum Width {
     /// In each group's changes.
     Usual,
-    /// As one [wide row](ChangeWriter::finish_as_wide_row) for all. Not before cluster version 7.
+    /// As one [wide row](ChangeWriter::finish_as_wide_row) for all.
     Wide,
 }
 
@@ -86,19 +86,19 @@ struct FieldTotals {
 }
 
 impl Indexer {
-    /// Starts an epoch of the newest cluster version.
+    /// Starts an epoch.
     pub fn new(index: &Index) -> Indexer {
-        Indexer::for_groups(index, index.groups, ClusterVersion::NEWEST, 0)
+        Indexer::for_groups(index, index.groups, false, 0)
     }
 
-    fn for_groups(index: &Index, Grouping { count, .. }: Grouping, version: ClusterVersion, writes: usize) -> Indexer {
+    fn for_groups(index: &Index, Grouping { count, .. }: Grouping, is_plain: bool, writes: usize) -> Indexer {
         let writes = writes.min(MAX_FORESEEN);
         let mentions = writes * USUAL_MENTIONS / usize::from(count);
         let group =
             |_| GroupChanges { writer: ChangeWriter::with_capacity(writes.min(mentions), mentions), told: Vec::new() };
         let shard = |shard| Shard { group: index.place_of_shard(shard, count), postings_written: 0 };
         Indexer {
-            version,
+            is_plain,
             striped_from: 0,
             placer: Placer::new(index),
             groups: (0..count).map(group).collect(),
@@ -107,7 +107,7 @@ impl Indexer {
             losses: Vec::new(),
             scratch: GroupSet::new(count),
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
-            short_texts: ShortTexts::new(index, version >= ClusterVersion::V8),
+            short_texts: ShortTexts::new(index, !is_plain),
             distinct_keywords: 0,
             texts_with_phrases: positions::texts_with_phrases(&index.schema),
             position_numbers: 0,
@@ -156,8 +156,7 @@ impl Indexer {
                 self.groups.iter_mut().for_each(|group| group.writer.count(term.as_bytes(), delta));
             }
         }
-        let striped_from = if self.version >= ClusterVersion::V8 { self.striped_from } else { usize::MAX };
-        self.groups.into_iter().map(|group| group.writer.finish_as_feed(striped_from)).collect()
+        self.groups.into_iter().map(|group| group.writer.finish_as_feed(self.striped_from)).collect()
     }
 
     /// The id's term, and its shard.
@@ -198,7 +197,7 @@ impl Indexer {
         }
         self.tell_of_texts(analysis);
         self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
-        if self.version >= ClusterVersion::V8 && positions::are_worthwhile(analysis, &self.texts_with_phrases) {
+        if !self.is_plain && positions::are_worthwhile(analysis, &self.texts_with_phrases) {
             self.add_positions(seq, analysis);
         }
 

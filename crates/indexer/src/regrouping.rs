@@ -2,7 +2,6 @@
 
 use crate::{Indexer, Width, wide_row};
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_model::{GroupId, Grouping, Index, Regrouping, Seq};
 use epochal_source::Analysis;
 
@@ -18,16 +17,25 @@ pub struct Indexers {
 
 impl Indexers {
     /// Starts an epoch.
-    pub fn new(index: &Index, version: ClusterVersion) -> Indexers {
-        Indexers::with_capacity(index, version, 0)
+    pub fn new(index: &Index) -> Indexers {
+        Indexers::with_capacity(index, 0)
+    }
+
+    /// Makes postings without companions and positions, as older segments have them. It is for the tests of their readers.
+    pub fn plain(index: &Index) -> Indexers {
+        Indexers::start(index, true, 0)
     }
 
     /// The same, with room for about so many writes.
-    pub fn with_capacity(index: &Index, version: ClusterVersion, writes: usize) -> Indexers {
-        let next = index.regrouping.map(|it| (it, Indexer::for_groups(index, it.to, version, writes)));
+    pub fn with_capacity(index: &Index, writes: usize) -> Indexers {
+        Indexers::start(index, false, writes)
+    }
+
+    fn start(index: &Index, is_plain: bool, writes: usize) -> Indexers {
+        let next = index.regrouping.map(|it| (it, Indexer::for_groups(index, it.to, is_plain, writes)));
         Indexers {
             groups: index.groups,
-            searched: Indexer::for_groups(index, index.groups, version, writes),
+            searched: Indexer::for_groups(index, index.groups, is_plain, writes),
             next,
             wide_rows: Vec::new(),
             keywords_of_wide_rows: 0,

@@ -16,7 +16,7 @@ pub(crate) struct ShortTexts {
     weights: WordWeights,
     /// By their texts.
     signatures: Vec<(FieldId, Option<Signature>)>,
-    /// Not before cluster version 8.
+    /// Plain postings have none.
     companions: Option<Companions>,
     /// The bytes of companions that all versions' rows have been given.
     pub companion_bytes: usize,

@@ -36,7 +36,7 @@ fn index_of(fields: Vec<Field>, groups: u16) -> Index {
 }
 
 fn feeds(index: &Index, version: ClusterVersion, first: Seq, documents: &[Json]) -> Vec<Bytes> {
-    let mut indexers = Indexers::new(index, version);
+    let mut indexers = if version < ClusterVersion::V8 { Indexers::plain(index) } else { Indexers::new(index) };
     let mut analysis = Analysis::default();
     for (seq, document) in (first..).zip(documents) {
         analysis.read(&index.schema, document.to_string().as_bytes()).unwrap();
@@ -292,7 +292,7 @@ fn wide_mappings_stay_bounded() {
         let document = Json::from_iter(index.schema.fields.iter().map(|field| (field.name.clone(), text.clone())));
         let mut analysis = Analysis::default();
         analysis.read(&index.schema, document.to_string().as_bytes()).unwrap();
-        let mut indexers = Indexers::new(&index, ClusterVersion::V8);
+        let mut indexers = Indexers::new(&index);
         indexers.add(0, "a", &analysis, Width::Usual);
         let max_bytes = Companions::MAX_BYTES.min(Companions::MAX_TERMS * (letters + 8));
         assert!(indexers.companion_bytes() <= usize::from(GROUPS) * max_bytes);

@@ -34,16 +34,6 @@ impl Analyzers {
         self.pipelines().flat_map(Pipeline::patterns)
     }
 
-    /// Whether a node of cluster version 7 could not read them.
-    pub fn need_version_8(&self) -> bool {
-        self.pipelines().flat_map(|it| &it.filters).any(|filter| match filter {
-            WordFilter::Edit(edit) | WordFilter::EditAndKeep(edit) => edit.needs_version_8(),
-            WordFilter::FlatSynonyms(_) | WordFilter::Capture { .. } | WordFilter::Decompound(_) => true,
-            WordFilter::Limit(_) => true,
-            _ => false,
-        })
-    }
-
     /// The same with empty lists of synonyms, if they have any, in all but the analyzers whose names are to be spared.
     pub(crate) fn without_synonyms(&self, is_spared: impl Fn(&str) -> bool) -> Option<Analyzers> {
         self.pipelines().flat_map(|it| &it.filters).find(|filter| filter.is_synonyms())?;
@@ -392,14 +382,6 @@ pub enum WordEdit {
     FoldDigits,
     /// Makes spellings alike as one language needs it.
     Fold(Spelling),
-}
-
-impl WordEdit {
-    fn needs_version_8(&self) -> bool {
-        use WordEdit::{CutAtApostrophe, Fold, FoldDigits, KeepOnly, ProtectMatches, Stem};
-        matches!(self, ProtectMatches(_) | KeepOnly(_) | CutAtApostrophe | FoldDigits | Fold(_))
-            || matches!(self, Stem(Stemmer::Czech | Stemmer::Arabic | Stemmer::Brazilian | Stemmer::Greek))
-    }
 }
 
 /// See [`WordEdit::Fold`].

@@ -1,6 +1,5 @@
 //! The errors that a client can be given.
 
-use epochal_compat::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 /// Why a request, or one item of it, failed.
@@ -88,19 +87,6 @@ impl ErrorKind {
     pub fn is_temporary(self) -> bool {
         matches!(self, ErrorKind::NoRoom | ErrorKind::Blocked | ErrorKind::UnmappedForNow | ErrorKind::Overtaken)
     }
-
-    /// As a cluster at this version knows it.
-    pub fn at(self, version: ClusterVersion) -> ErrorKind {
-        match self {
-            _ if version >= ClusterVersion::V8 => self,
-            ErrorKind::NoRoom => ErrorKind::OverBudget,
-            ErrorKind::Blocked | ErrorKind::Script | ErrorKind::ScriptMissing => ErrorKind::IllegalArgument,
-            ErrorKind::ChangesGone | ErrorKind::WriteBlocked | ErrorKind::Forbidden => ErrorKind::IllegalArgument,
-            ErrorKind::UnmappedForNow | ErrorKind::Unforeseen => ErrorKind::UnmappedField,
-            ErrorKind::TimedOut => ErrorKind::Unavailable,
-            _ => self,
-        }
-    }
 }
 
 impl Error {
@@ -109,11 +95,6 @@ impl Error {
         ErrorKind::TimedOut.because(
             "this request's own work outlasted its [timeout], and it had no effect; ask for less, or allow it more time",
         )
-    }
-
-    /// As a cluster at this version knows it.
-    pub fn at(self, version: ClusterVersion) -> Error {
-        self.kind.at(version).because(self.reason)
     }
 
     /// The error for a read or a write of a closed index.

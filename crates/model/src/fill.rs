@@ -118,7 +118,7 @@ pub enum FillChange {
     Cancel(String),
 }
 
-/// Before cluster version 8, a fill was an alias with a name of a reserved form. Old logs and backups have such aliases.
+/// In earlier releases, a fill was an alias with a name of a reserved form. Old backups have such aliases.
 impl Alias {
     /// How such a name begins. Forty digits follow.
     pub const OF_A_RESTORE: &str = "~~~";
@@ -140,10 +140,5 @@ impl Alias {
                 _ => FillPhase::Open,
             }
         })
-    }
-
-    /// Only a pattern that asks for such an alias finds it.
-    pub fn is_hidden_from(&self, pattern: &str) -> bool {
-        Alias::is_of_a_restore(&self.name) && !pattern.starts_with(Alias::OF_A_RESTORE)
     }
 }

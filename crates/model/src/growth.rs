@@ -1,7 +1,7 @@
 //! How a mapping grows. Fields and objects are only ever appended, so each earlier mapping is a prefix of the latest.
 
 use crate::{Analyzers, Epoch, Error, ErrorKind, Field, FieldKind, Pattern, Schema, UnknownFields};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ pub struct Extent {
     pub fields: usize,
     /// The number of objects.
     pub objects: usize,
-    /// Set if the fields did not yet have the options that [`Schema::with_present_rules`] has given them since.
+    /// Set if the fields did not yet have the options that an upgrade has given them since, as by [`Field::give_present_rules`].
     pub has_old_rules: Since<7, bool>,
 }
 
@@ -114,35 +114,11 @@ impl Schema {
         }
     }
 
-    /// The mapping from the first epoch of cluster version 7 on, if that is another. What was written before is still
-    /// read as it was then.
-    pub fn with_present_rules(&self, epoch: Epoch) -> Option<Schema> {
-        let mut fields = self.fields.clone();
-        fields.iter_mut().for_each(Field::give_present_rules);
-        if fields == self.fields {
-            return None;
-        }
-        let mut schema = Schema { fields, ..self.clone() };
-        schema.growth.push((epoch, self.extent()));
-        schema.growth.iter_mut().for_each(|(_, extent)| extent.has_old_rules = Since(true));
-        Some(schema)
-    }
-
     /// The mapping after a change in an epoch.
     pub fn changed(&self, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
-        self.changed_at(ClusterVersion::NEWEST, change, epoch)
-    }
-
-    /// The same, by the rules of some cluster version.
-    pub fn changed_at(&self, version: ClusterVersion, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
         let mut schema = self.clone();
         if let Some(analyzers) = change.analyzers.filter(|analyzers| *analyzers != self.analyzers) {
-            if version < ClusterVersion::V8 && !self.is_blank() {
-                let reason = "[analysis] cannot be changed once an index has fields or dynamic templates";
-                return Err(ErrorKind::IllegalArgument.because(reason));
-            }
-            let updated = if version >= ClusterVersion::V9 { &change.updated_fields.0[..] } else { &[] };
-            self.check_analyzers(&analyzers, updated)?;
+            self.check_analyzers(&analyzers, &change.updated_fields.0)?;
             schema.analyzers = analyzers;
         }
         for (name, value) in change.settings {
@@ -152,13 +128,13 @@ impl Schema {
             };
         }
         Schema::check_settings(schema.settings.len())?;
-        if version >= ClusterVersion::V9 && schema.settings != self.settings {
+        if schema.settings != self.settings {
             self.check_similarities_stay(&schema)?;
         }
-        if version >= ClusterVersion::V9 && schema.leniency() != self.leniency() {
+        if schema.leniency() != self.leniency() {
             schema.follow_leniency(self)?;
         }
-        let limit = if version < ClusterVersion::V8 { Schema::MAX_FIELDS } else { schema.max_fields() };
+        let limit = schema.max_fields();
         for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {
             schema.check_room_within(limit, &object)?;
             schema.objects.push(object);

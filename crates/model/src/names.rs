@@ -40,12 +40,6 @@ impl Alias {
     pub fn option_bytes(&self) -> usize {
         [&self.filter.0, &self.index_routing.0, &self.search_routing.0].into_iter().flatten().map(|it| it.len()).sum()
     }
-
-    /// Refuses a filter, which cluster version 7 lacks.
-    pub fn check_for_version_7(&self) -> Result<(), Error> {
-        let reason = "an alias cannot have a [filter] until the upgrade to cluster version 8 is finished";
-        self.filter.0.as_ref().map_or(Ok(()), |_| Err(ErrorKind::IllegalArgument.because(reason)))
-    }
 }
 
 impl Alias {
@@ -93,27 +87,6 @@ impl AliasChange {
             AliasChange::RemoveAllExisting(indexes, aliases) => (indexes, aliases),
         };
         indexes.iter().flat_map(move |indexes| aliases.iter().map(move |aliases| (indexes, aliases)))
-    }
-
-    /// The nearest to some changes that cluster version 7 has.
-    pub fn for_version_7(changes: Vec<AliasChange>) -> Result<Vec<AliasChange>, Error> {
-        let mut older = Vec::new();
-        for change in changes {
-            match change {
-                AliasChange::RemoveAllExisting(..) => older.extend(
-                    change
-                        .removals()
-                        .map(|(indexes, aliases)| AliasChange::RemoveExisting(indexes.clone(), aliases.clone())),
-                ),
-                AliasChange::RemoveIfPresent(..) => {
-                    let reason = "[must_exist] cannot be false until the upgrade to cluster version 8 is finished";
-                    return Err(ErrorKind::IllegalArgument.because(reason));
-                }
-                AliasChange::Add(_, ref alias) => alias.check_for_version_7().map(|()| older.push(change.clone()))?,
-                change => older.push(change),
-            }
-        }
-        Ok(older)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Placement, Regrouping, Seq, Split, Term};
 use crate::{MappingOptions, Variety};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,15 +55,11 @@ impl Index {
     /// The superseded placements of one term.
     const MAX_UNSETTLED: usize = 4;
 
-    /// As an epoch of some version carries it. Synonyms can be nearly all of it, and as a rule no document is indexed with them.
+    /// As an epoch carries it. Synonyms can be nearly all of it, and as a rule no document is indexed with them.
     /// Their definition stays, for a salvage.
-    pub fn for_epoch(self: &Arc<Index>, version: ClusterVersion) -> Arc<Index> {
+    pub fn for_epoch(self: &Arc<Index>) -> Arc<Index> {
         let Index { schema, .. } = &**self;
-        let Some(analyzers) = schema
-            .analyzers
-            .without_synonyms(|name| schema.indexes_with(name))
-            .filter(|_| version >= ClusterVersion::V7)
-        else {
+        let Some(analyzers) = schema.analyzers.without_synonyms(|name| schema.indexes_with(name)) else {
             return self.clone();
         };
         let schema = Schema {
@@ -492,7 +488,7 @@ impl Field {
         })
     }
 
-    /// Adds those of the options of version 7 that apply to it.
+    /// Adds those of the options that no client gives which apply to it, and change no posting of a document that it has taken.
     pub fn give_present_rules(&mut self) {
         use FieldKind::{Double, Float, Integer, Long, UnsignedLong};
         let is_number = matches!(self.kind, Integer | Long | UnsignedLong | Float | Double);
@@ -504,8 +500,9 @@ impl Field {
         }
     }
 
-    /// Adds those of the options of version 9 that apply to it. No document may have been indexed with it yet.
-    pub fn give_rules_of_version_9(&mut self) {
+    /// Adds all such options. No document may have been indexed with it yet.
+    pub fn give_rules_of_new_field(&mut self) {
+        self.give_present_rules();
         use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies, WrapsPoints};
         self.options.retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings | WrapsPoints));
         self.options.extend(self.has(&NoFrequencies).then_some(CountsDistinctWords));

@@ -108,11 +108,6 @@ impl FieldOption {
                 | FieldOption::NoFrequencies
         )
     }
-
-    /// Whether a node of cluster version 7 could not read it.
-    pub fn needs_version_8(&self) -> bool {
-        *self > FieldOption::TakesDottedKeys
-    }
 }
 
 /// The parameters of a whole mapping that few have.

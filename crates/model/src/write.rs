@@ -2,7 +2,7 @@
 
 use crate::{Epoch, Error, FieldId, FieldKind, IndexId, ScriptedUpdate, Seq};
 use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -397,11 +397,6 @@ impl IdempotencyKey {
     /// The hash of the key with its request.
     pub fn with_body(self) -> u128 {
         xxh3_128([self.key, self.body.into()].map(u128::to_le_bytes).as_flattened())
-    }
-
-    /// As a cluster at this version knows it.
-    pub fn at(self, version: ClusterVersion) -> IdempotencyKey {
-        if version >= ClusterVersion::V8 { self } else { self.of_application(Application::UNKNOWN) }
     }
 
     /// Whether a use in this epoch is known to have expired.

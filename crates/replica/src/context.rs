@@ -76,7 +76,6 @@ impl Context {
     /// Whether logs are to compress their records just now.
     pub fn packs_logs(&self) -> bool {
         self.host.dir().is_congested()
-            && self.coordinator.roster().cluster_version >= epochal_compat::ClusterVersion::V8
     }
 
     /// Waits until an epoch is known to exist.

@@ -10,7 +10,6 @@ use crate::messages::{Fetch, Origin, Refusal, RunStep};
 use crate::tuning::hedging::{HEDGE_COST, LATE_FETCHES_ONE_IN, LATE_STEPS_ONE_IN, ROUNDS_FOR_THE_BUSY, SHUN};
 use crate::tuning::routing::{TRIED_BETWEEN_MACHINES_ONE_IN, TRIED_ONE_IN};
 use delays::Delays;
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
@@ -346,7 +345,7 @@ impl Routes {
 
     /// Whether steps have heartbeats, so that one which is stuck on another machine is soon found out.
     pub fn watches_steps(&self) -> bool {
-        self.host.has_own_cores() && self.coordinator.roster().cluster_version >= ClusterVersion::V8
+        self.host.has_own_cores()
     }
 
     /// Takes note of replicas that were asked before the one that answered.

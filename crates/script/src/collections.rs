@@ -5,7 +5,7 @@ use crate::heap::{Heap, Outcome, Part, Value};
 use crate::iteration::Iteration;
 use crate::lists::Form;
 use crate::machine::{Machine, within};
-use crate::sort::Order;
+use crate::sort::sorted;
 use crate::tree::{Lambda, Method as M};
 use Value::{Boolean, Int, List, Map, Null, View};
 use std::sync::Arc;
@@ -39,10 +39,10 @@ impl Heap {
             (Map(map), ..) => return self.of_map(map, method, arguments),
 
             (_, M::stream | M::count | M::findFirst | M::collect | M::sum | M::distinct | M::sorted, _) => {
-                return self.of_eager_stream(owner, method, arguments);
+                return Ok(None);
             }
             // Unlike `String.join`, it puts no separator before its first character.
-            (_, M::join, &[separator]) => self.join(separator, owner, self.is_version_8)?,
+            (_, M::join, &[separator]) => self.join(separator, owner, false)?,
             (_, M::contains, &[item]) => Boolean(self.position(owner, item)?.is_some()),
             (_, M::containsAll, &[other]) => {
                 let items = self.items(other)?;
@@ -104,12 +104,12 @@ impl Heap {
                 self.charge(len)?;
                 self.edit_list(list, 0, |all| Ok(all.remove(within(at.to_int()?, len)?)))?
             }
-            (List(_), M::reverse, []) if len < 2 && !self.is_version_8 => Null,
+            (List(_), M::reverse, []) if len < 2 => Null,
             (List(list), M::reverse, []) => {
                 self.charge(len).and_then(|()| self.elements_mut(list)).map(|it| it.reverse()).map(|()| Null)?
             }
             (List(list), M::sort, [] | [Null]) => {
-                let items = self.sorter()(self.items(owner)?, &mut |a, b| self.natural_order(a, b))?;
+                let items = sorted(self.items(owner)?, &mut |a, b| self.natural_order(a, b))?;
                 self.put_in_order(list, items)?
             }
             _ => return Ok(None),
@@ -155,13 +155,9 @@ impl Heap {
         Ok(None)
     }
 
-    fn sorter(&self) -> fn(Vec<Value>, Order) -> Outcome<Vec<Value>> {
-        if self.is_version_8 { crate::version_8::sorted } else { crate::sort::sorted }
-    }
-
     fn put_in_order(&mut self, list: u32, sorted: Vec<Value>) -> Outcome<Value> {
         // Only a whole list of one element can be sorted without being written to.
-        if !self.is_version_8 && sorted.len() > usize::from(self.locate(list).0 == list) {
+        if sorted.len() > usize::from(self.locate(list).0 == list) {
             self.elements_mut(list)?;
         }
         self.edit_list(list, 0, |all| Ok(std::mem::replace(all, sorted)))?;
@@ -211,13 +207,11 @@ impl Machine<'_> {
             (List(list), M::sort, []) => {
                 // Java sorts in place, so what the lambda wrote would land among elements that are on their way.
                 let form = self.heap.replace_form(list, Form::Immutable);
-                let items =
-                    self.heap.sorter()(self.heap.items(owner)?, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
+                let items = sorted(self.heap.items(owner)?, &mut |a, b| self.apply(lambda, &[a, b])?.to_int())?;
                 self.heap.replace_form(list, form);
                 self.heap.check_unchanged(owner, changes)?;
                 self.heap.put_in_order(list, items)
             }
-            _ if self.heap.is_version_8 => self.with_lambda_on_a_copy(owner, method, arguments, lambda),
             (Value::LazyStream(stream), ..) => self.of_stream(stream, method, arguments, Some(lambda)),
             (_, M::forEach, []) => {
                 let all = if let Map(map) = owner { View(map, Part::Entries) } else { owner };

@@ -3,7 +3,7 @@
 use crate::Fault;
 use crate::heap::{Heap, Outcome, Value};
 use crate::tree::Method as M;
-use jiff::{SignedDuration, Timestamp, civil::DateTime};
+use jiff::{SignedDuration, civil::DateTime};
 
 pub const SECOND: i64 = 1000;
 pub const MINUTE: i64 = 60 * SECOND;
@@ -18,27 +18,18 @@ pub enum Class {
     Date,
     Instant,
     Zoned,
-    /// [Version 8](crate::version_8) has only this one. It has whole milliseconds, and ends a day before the year 10000.
-    OfVersion8,
 }
 
 impl Heap {
-    pub fn date(&self, millis: i64, class: Class) -> Value {
-        Value::Date(millis, 0, if self.is_version_8 { Class::OfVersion8 } else { class })
-    }
-
     pub fn parse_date(&self, text: &str, class: Class) -> Outcome<Value> {
         let local = text.strip_suffix('Z').or(text.strip_suffix("+00:00"));
-        let nanos = match self.is_version_8 {
-            true => local.and(text.parse().ok()).map(Timestamp::as_nanosecond),
-            false => local
-                .filter(|local| has_javas_form(local, class))
-                .and_then(|local| Some(local.parse::<DateTime>().ok()?.duration_since(START).as_nanos())),
-        };
+        let nanos = local
+            .filter(|local| has_javas_form(local, class))
+            .and_then(|local| Some(local.parse::<DateTime>().ok()?.duration_since(START).as_nanos()));
         let nanos = nanos
             .ok_or_else(|| Fault::new(format!("[{text}] is not a date in UTC, such as [2030-01-31T12:00:00Z]")))?;
         let (millis, rest) = (nanos.div_euclid(NANOS_IN_A_MILLI) as i64, nanos.rem_euclid(NANOS_IN_A_MILLI) as u32);
-        Ok(if self.is_version_8 { self.date(millis, class) } else { Value::Date(millis, rest, class) })
+        Ok(Value::Date(millis, rest, class))
     }
 }
 
@@ -54,9 +45,9 @@ fn in_nanos((millis, nanos): (i64, u32)) -> i128 {
     i128::from(millis) * NANOS_IN_A_MILLI + i128::from(nanos)
 }
 
-fn civil(millis: i64, nanos: u32, class: Class) -> Outcome<DateTime> {
+fn civil(millis: i64, nanos: u32) -> Outcome<DateTime> {
     let time = START.checked_add(SignedDuration::from_millis(millis) + SignedDuration::from_nanos(nanos.into())).ok();
-    time.filter(|_| class != Class::OfVersion8 || Timestamp::from_millisecond(millis).is_ok()).ok_or_else(out_of_range)
+    time.ok_or_else(out_of_range)
 }
 
 fn out_of_range() -> Box<Fault> {
@@ -75,9 +66,8 @@ fn precision(time: DateTime) -> usize {
 
 /// Java's `toString`.
 pub fn printed(millis: i64, nanos: u32, class: Class) -> Outcome<String> {
-    let time = civil(millis, nanos, class)?;
+    let time = civil(millis, nanos)?;
     Ok(match class {
-        Class::OfVersion8 => format!("{time:.3}Z"),
         // Java has the Julian calendar there.
         Class::Date if time.year() <= 1582 => return Err(out_of_range()),
         Class::Date => time.strftime("%a %b %d %H:%M:%S UTC %Y").to_string(),
@@ -87,8 +77,8 @@ pub fn printed(millis: i64, nanos: u32, class: Class) -> Outcome<String> {
 }
 
 /// As OpenSearch writes a date into JSON.
-pub fn stored(millis: i64, nanos: u32, class: Class) -> Outcome<String> {
-    civil(millis, nanos, class).map(|time| iso(time, precision(time).max(3)))
+pub fn stored(millis: i64, nanos: u32) -> Outcome<String> {
+    civil(millis, nanos).map(|time| iso(time, precision(time).max(3)))
 }
 
 /// Java's `compareTo`, which within one second gives the difference.
@@ -103,9 +93,6 @@ pub fn compare(a: (i64, u32), b: (i64, u32), class: Class) -> i32 {
 /// In whole units of so many milliseconds.
 pub fn between(from: Value, to: Value, unit: i64) -> Option<Value> {
     match (from, to) {
-        (Value::Date(from, _, Class::OfVersion8), Value::Date(to, ..)) => {
-            Some(Value::Long(to.saturating_sub(from) / unit))
-        }
         (Value::Date(.., Class::Instant), _) if unit > DAY => None,
         (Value::Date(from, x, _), Value::Date(to, y, _)) => {
             i64::try_from((in_nanos((to, y)) - in_nanos((from, x))) / in_nanos((unit, 0))).ok().map(Value::Long)
@@ -117,13 +104,12 @@ pub fn between(from: Value, to: Value, unit: i64) -> Option<Value> {
 #[inline(never)]
 pub fn of_date(date: Value, method: M, arguments: &[Value]) -> Outcome<Option<Value>> {
     let Value::Date(millis, nanos, class) = date else { return Ok(None) };
-    let part = |part: fn(DateTime) -> i16| civil(millis, nanos, class).map(|time| Value::Int(part(time).into()));
+    let part = |part: fn(DateTime) -> i16| civil(millis, nanos).map(|time| Value::Int(part(time).into()));
     let shifted = |by: &Value, unit: i64| {
         let millis = by.to_long()?.checked_mul(unit).and_then(|by| millis.checked_add(by));
         millis.map(|millis| Value::Date(millis, nanos, class)).ok_or_else(out_of_range)
     };
     Ok(Some(match (method, arguments) {
-        (M::toInstant, []) if class == Class::OfVersion8 => date,
         (M::toInstant, []) => Value::Date(millis, nanos, Class::Instant),
         (M::getMillis | M::getTime | M::toEpochMilli, []) => Value::Long(millis),
         (M::toEpochSecond | M::getEpochSecond, []) => Value::Long(millis.div_euclid(SECOND)),
@@ -135,7 +121,7 @@ pub fn of_date(date: Value, method: M, arguments: &[Value]) -> Outcome<Option<Va
         (M::getMinute, []) => part(|it| it.minute().into())?,
         (M::getSecond, []) => part(|it| it.second().into())?,
         (M::getDayOfWeek | M::getDayOfWeekEnum, []) => {
-            Value::Weekday(civil(millis, nanos, class)?.weekday().to_monday_one_offset())
+            Value::Weekday(civil(millis, nanos)?.weekday().to_monday_one_offset())
         }
         (M::isBefore, &[Value::Date(other, rest, _)]) => Value::Boolean((millis, nanos) < (other, rest)),
         (M::isAfter, &[Value::Date(other, rest, _)]) => Value::Boolean((millis, nanos) > (other, rest)),

@@ -57,9 +57,8 @@ pub enum Value {
     Halves(Span, u32),
     /// The digits of a whole number that no `long` can hold.
     BigInteger(Span),
-    /// Each of these four names a list. Only [version 8](crate::version_8) has such a stream.
+    /// Each of these three names a list.
     List(u32),
-    Stream(u32),
     Optional(u32, Type),
     Builder(u32),
     /// One of [`Heap::streams`].
@@ -155,8 +154,6 @@ pub struct Heap {
     pub doc_values: Vec<Value>,
     /// How much of the text, the lists, the maps and the units is kept from one run to the next, and so cannot be changed.
     kept: (usize, usize, usize, usize),
-    /// Whether the run goes by the rules of [version 8](crate::version_8).
-    pub is_version_8: bool,
     /// Set by reading a `subList` whose list has since been changed. That fails the run once it ends.
     pub has_read_stale_list: AtomicBool,
     pub spent: u64,
@@ -298,13 +295,10 @@ impl Heap {
     }
 
     pub fn remove_entry(&mut self, map: u32, place: usize) -> Outcome<Value> {
-        let keeps_key = !self.is_version_8;
-        if keeps_key {
-            self.charge(ENTRY)?;
-        }
+        self.charge(ENTRY)?;
         let Map { entries, index, len, removed_keys } = self.map_mut(map)?;
         let (hash, key, value) = &mut entries[place];
-        removed_keys.extend(keeps_key.then_some((place as u32, *key)));
+        removed_keys.insert(place as u32, *key);
         *len -= usize::from(std::mem::replace(key, Value::Void) != Value::Void);
         index.remove(&(*hash, place as u32));
         Ok(*value)
@@ -313,7 +307,7 @@ impl Heap {
     /// The elements of a list or of a document's field.
     pub fn slice(&self, of: Value) -> Option<&[Value]> {
         match of {
-            Value::List(list) | Value::Stream(list) => Some(self.elements(list)),
+            Value::List(list) => Some(self.elements(list)),
             Value::Field(span) => Some(&self.doc_values[span.range()]),
             _ => None,
         }
@@ -369,9 +363,7 @@ impl Heap {
                 (Some(a), Some(b)) => self.str(a) == self.str(b),
                 _ => x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan(),
             },
-            (Value::Float(x), Value::Float(y)) if !self.is_version_8 => {
-                x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan()
-            }
+            (Value::Float(x), Value::Float(y)) => x.to_bits() == y.to_bits() || x.is_nan() && y.is_nan(),
             _ if a == b => true,
             (_, Value::Null) => false,
             (Value::BigInteger(a), Value::BigInteger(b)) => self.equals(Value::Text(a, 0), Value::Text(b, 0), depth)?,
@@ -380,22 +372,18 @@ impl Heap {
                 self.big_integer(other).is_some_and(|other| self.str(other) == self.str(digits))
             }
             (Value::Halves(..), Value::Halves(..)) => self.units_of(a)? == self.units_of(b)?,
-            (Value::Entry(x, i), Value::Entry(y, j)) if !self.is_version_8 => {
+            (Value::Entry(x, i), Value::Entry(y, j)) => {
                 let (a, b) = (self.maps[x as usize].entry(i), self.maps[y as usize].entry(j));
                 self.equals(a[0], b[0], depth + 1)? && self.equals(a[1], b[1], depth + 1)?
             }
-            (Value::Optional(x, _), Value::Optional(y, _)) if !self.is_version_8 => {
-                self.equals(Value::List(x), Value::List(y), depth + 1)?
-            }
+            (Value::Optional(x, _), Value::Optional(y, _)) => self.equals(Value::List(x), Value::List(y), depth + 1)?,
             _ if self.is_array(a) || self.is_array(b) => false,
             _ if self.len(a).is_none() || self.len(a) != self.len(b) => false,
-            (Value::View(x, Part::Entries), Value::View(y, Part::Entries)) if !self.is_version_8 => {
+            (Value::View(x, Part::Entries), Value::View(y, Part::Entries)) => {
                 self.equals(Value::Map(x), Value::Map(y), depth + 1)?
             }
             (Value::View(_, Part::Entries), Value::View(_, Part::Set))
-            | (Value::View(_, Part::Set), Value::View(_, Part::Entries))
-                if !self.is_version_8 =>
-            {
+            | (Value::View(_, Part::Set), Value::View(_, Part::Entries)) => {
                 return Err(Fault::new("a set cannot be compared with an [entrySet]; compare the maps"));
             }
             (Value::Map(x), Value::Map(y))
@@ -422,7 +410,7 @@ impl Heap {
 
     /// A key that is a collection could lead back to its map without end.
     fn get_flat(&mut self, map: u32, key: Value) -> Outcome<Option<Value>> {
-        if self.len(key).is_some() || !self.is_version_8 && matches!(key, Value::Entry(..) | Value::Optional(..)) {
+        if self.len(key).is_some() || matches!(key, Value::Entry(..) | Value::Optional(..)) {
             return Err(Fault::new("maps and sets whose keys are collections cannot be compared"));
         }
         self.get(map, key)

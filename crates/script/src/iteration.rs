@@ -61,7 +61,7 @@ fn next_place(heap: &mut Heap, map: u32, from: usize) -> Outcome<Option<usize>> 
 impl Heap {
     /// Fails unless a collection has still had just so many [changes](Heap::changes).
     pub fn check_unchanged(&self, of: Value, changes: usize) -> Outcome<()> {
-        if self.is_version_8 || self.changes(of) == changes {
+        if self.changes(of) == changes {
             return Ok(());
         }
         Err(Fault::new("the collection was changed while it was being read; loop over a copy, or use [removeIf]"))

@@ -42,7 +42,7 @@ impl Heap {
         let span = self.spelling(start);
         rest.start = span.range().end;
         self.charge(30)?;
-        if first != b'"' && !self.is_version_8 {
+        if first != b'"' {
             self.charge(self.text.get(span.range()).map_or(0, cost_of_rounding::<f64>))?;
         }
         Ok(match self.text.get(span.range()).ok_or_else(malformed)? {
@@ -50,7 +50,7 @@ impl Heap {
             text @ ("true" | "false") => Value::Boolean(text == "true"),
             text if first == b'"' && text.contains('\\') => {
                 let Unescaped(bytes) = Unescaped::of(text).ok_or_else(malformed)?;
-                if self.is_version_8 || str::from_utf8(&bytes).is_ok() {
+                if str::from_utf8(&bytes).is_ok() {
                     return Ok(Value::Text(self.span(&String::from_utf8_lossy(&bytes))?, start));
                 }
                 let Value::Halves(units, _) = self.string_with_halves(&bytes)? else { return Err(malformed()) };
@@ -61,13 +61,13 @@ impl Heap {
             }
             text => match text.parse::<i64>() {
                 Ok(long) => i32::try_from(long).map_or(Value::Long(long), Value::Int),
-                Err(_) if !self.is_version_8 && is_whole_number(text) => Value::BigInteger(span),
+                Err(_) if is_whole_number(text) => Value::BigInteger(span),
                 Err(_) => Value::Double(text.parse().map_err(|_| malformed())?, start),
             },
         })
     }
 
-    /// The digits of a whole number that no `long` can hold, where a double stands for it: in a doc value, or anywhere before version 9.
+    /// The digits of a whole number that no `long` can hold, where a double stands for it: in a doc value.
     pub fn big_integer(&mut self, value: Value) -> Option<Span> {
         let Value::Double(number, start @ 1..) = value else { return None };
         let span = (number.abs() > 9e18).then(|| self.spelling(start))?;
@@ -77,7 +77,7 @@ impl Heap {
 
     /// Such a doc value as the whole number that it is. Any other value stays.
     pub fn exact(&mut self, value: Value) -> Value {
-        if self.is_version_8 { value } else { self.big_integer(value).map_or(value, Value::BigInteger) }
+        self.big_integer(value).map_or(value, Value::BigInteger)
     }
 
     /// The JSON of the scalar that begins there.
@@ -116,12 +116,11 @@ impl Heap {
                 }
                 out.push(b'"');
             }
-            Value::Date(millis, nanos, class) if !self.is_version_8 => {
+            Value::Date(millis, nanos, _) => {
                 self.charge(300)?;
-                serde_json::to_writer(&mut *out, &crate::dates::stored(millis, nanos, class)?)
-                    .map_err(|_| malformed())?;
+                serde_json::to_writer(&mut *out, &crate::dates::stored(millis, nanos)?).map_err(|_| malformed())?;
             }
-            Value::Char(_) | Value::Builder(_) if !self.is_version_8 => {
+            Value::Char(_) | Value::Builder(_) => {
                 return Err(Fault::new("JSON has no [char] or [StringBuilder]; call [toString]"));
             }
             Value::Map(map) => {
@@ -148,7 +147,7 @@ impl Heap {
             _ if value.as_double().is_some_and(|it| !it.is_finite()) => {
                 return Err(Fault::new("JSON has no infinite or undefined numbers"));
             }
-            Value::Text(..) | Value::Char(_) | Value::Date(..) | Value::Builder(_) | Value::Weekday(_) => {
+            Value::Text(..) | Value::Weekday(_) => {
                 let text = self.printed(value)?;
                 serde_json::to_writer(&mut *out, &text).map_err(|_| malformed())?;
             }

@@ -40,7 +40,6 @@ mod strings;
 mod tests;
 mod tree;
 mod update;
-mod version_8;
 
 pub use reach::reaches_only;
 pub use runner::{DocValues, Runner, bind};
@@ -75,32 +74,27 @@ pub struct Program {
     has_computed_names: bool,
     mentions_id: bool,
     mentions_source: bool,
-    /// The first thing in it that Painless does not compile, and where. Only an epoch of version 8 runs it all the same.
+    /// The first thing in it that Painless does not compile, and where.
     flaw: Option<(u32, &'static str)>,
 }
 
 /// Compiles a script, or finds it in the cache.
 pub fn compile(source: &str) -> Result<Arc<Program>, Error> {
-    compile_by_rules(false, source)
-}
-
-fn compile_by_rules(is_version_8: bool, source: &str) -> Result<Arc<Program>, Error> {
-    type Cache = ([HashMap<String, Arc<Program>>; 2], usize);
+    type Cache = (HashMap<String, Arc<Program>>, usize);
     static CACHE: LazyLock<RwLock<Cache>> = LazyLock::new(RwLock::default);
 
     if source.len() > MAX_SCRIPT_BYTES {
         return Err(ErrorKind::Script.because(format!("a script is limited to {MAX_SCRIPT_BYTES} bytes")));
-    } else if let Some(program) = CACHE.read().0[usize::from(is_version_8)].get(source) {
+    } else if let Some(program) = CACHE.read().0.get(source) {
         return Ok(program.clone());
     }
-    let program =
-        Arc::new(guarded(|| parser::parse(is_version_8, source)).map_err(|fault| fault.into_error("compile", source))?);
+    let program = Arc::new(guarded(|| parser::parse(source)).map_err(|fault| fault.into_error("compile", source))?);
     let (programs, bytes) = &mut *CACHE.write();
     *bytes += source.len() + 32;
     if *bytes > MAX_CACHED_BYTES {
         (*programs, *bytes) = (Default::default(), source.len());
     }
-    programs[usize::from(is_version_8)].insert(source.into(), program.clone());
+    programs.insert(source.into(), program.clone());
     Ok(program)
 }
 

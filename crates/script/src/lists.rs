@@ -34,13 +34,13 @@ impl Heap {
 
     pub fn new_list_as(&mut self, form: Form, values: Vec<Value>) -> Outcome<u32> {
         self.charge(ELEMENT * (4 + values.len()))?;
-        self.lists.push(List { values, changes: 0, form: if self.is_version_8 { Form::Growable } else { form } });
+        self.lists.push(List { values, changes: 0, form });
         Ok(self.lists.len() as u32 - 1)
     }
 
     pub fn sub_list(&mut self, of: Value, range: Range<usize>) -> Outcome<u32> {
         match of {
-            Value::List(parent) if !self.is_version_8 => {
+            Value::List(parent) => {
                 let (root, outer) = self.locate(parent);
                 let span = Span { start: (outer.start + range.start) as u32, len: range.len() as u32 };
                 let view = self.new_list_as(Form::View { root, parent, span }, Vec::new())?;
@@ -59,7 +59,7 @@ impl Heap {
     pub fn replace_form(&mut self, list: u32, form: Form) -> Form {
         let root = self.locate(list).0;
         let old = self.form(root);
-        if !self.is_version_8 && self.check_writable(root).is_ok() {
+        if self.check_writable(root).is_ok() {
             self.lists[root as usize].form = form;
         }
         old

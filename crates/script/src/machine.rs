@@ -170,9 +170,6 @@ impl<'a> Machine<'a> {
             this.slots[this.frame + slot] = item.assigned_to(ty)?;
             this.iterate(over.at, body)
         };
-        if self.heap.is_version_8 {
-            return self.each_of_a_copy(collection, visit);
-        }
         let mut all = Iteration::new(self.heap, collection)?;
         while let Some(item) = all.next(self.heap)? {
             if let Some(flow) = visit(self, item)? {
@@ -198,14 +195,11 @@ impl<'a> Machine<'a> {
 
     fn compute(&mut self, kind: &Kind) -> Outcome<Value> {
         match kind {
-            Kind::BigInteger(rounded, start) if self.heap.is_version_8 => Ok(Value::Double(*rounded, *start)),
-            Kind::BigInteger(_, start) => {
+            Kind::BigInteger(start) => {
                 let digits = self.heap.spelling(*start);
                 self.heap.charge(digits.len as usize).map(|()| Value::BigInteger(digits))
             }
-            Kind::Binary(op @ (Op::Same | Op::NotSame), a, b)
-                if a.ty.promoted_with(b.ty) == Type::def && !self.heap.is_version_8 =>
-            {
+            Kind::Binary(op @ (Op::Same | Op::NotSame), a, b) if a.ty.promoted_with(b.ty) == Type::def => {
                 let (a, b) = (self.evaluate(a)?, self.evaluate(b)?);
                 self.are_one_object(a, b).map(|it| Value::Boolean(it == (*op == Op::Same)))
             }
@@ -301,7 +295,7 @@ impl<'a> Machine<'a> {
             // A compound assignment keeps the type of the old value, even in a `def`.
             new = self.operate(op, old, new)?;
             let loses_type = new.is(Type::String) && !old.is(Type::String) && old != Value::Null;
-            if (loses_type || matches!(old, Value::BigInteger(_))) && !self.heap.is_version_8 {
+            if loses_type || matches!(old, Value::BigInteger(_)) {
                 return Err(Fault::cast(new, &old.type_name()));
             }
             new = if new.as_double().is_some() { new.cast(old.primitive_type())? } else { new };
@@ -421,7 +415,6 @@ impl<'a> Machine<'a> {
     #[inline(never)]
     fn is_instance(&self, value: Value, ty: Type) -> Outcome<bool> {
         Ok(match (value, ty) {
-            _ if self.heap.is_version_8 => value.is(ty),
             (Value::Char(_), Type::Number) => false,
             (Value::Date(.., class), Type::Date) => class == Class::Date,
             (Value::Date(.., class), Type::Instant) => class == Class::Instant,
@@ -452,11 +445,9 @@ impl<'a> Machine<'a> {
             (Value::Map(map), Some(Method::isEmpty)) if self.heap.find(map, key)?.is_none() => {
                 self.call(owner, Method::isEmpty, &[])
             }
-            (Value::Map(_), Some(Method::isEmpty)) if !self.heap.is_version_8 && self.heap.printed(key)? == "empty" => {
-                Err(Fault::new(
-                    "the map has a member [empty], which [.empty] does not read; use ['empty'] or [isEmpty()]",
-                ))
-            }
+            (Value::Map(_), Some(Method::isEmpty)) if self.heap.printed(key)? == "empty" => Err(Fault::new(
+                "the map has a member [empty], which [.empty] does not read; use ['empty'] or [isEmpty()]",
+            )),
             (Value::Map(_) | Value::Doc, _) => self.index(owner, key),
             (_, Some(getter)) if owner != Value::Null => self.call(owner, getter, &[]),
             _ => Err(Fault::new(format!("cannot read [{}] of [{}]", self.heap.printed(key)?, owner.type_name()))),
@@ -494,12 +485,10 @@ impl<'a> Machine<'a> {
                     return Ok(Value::Int(order));
                 }
                 let (owner, other) = self.heap.exact_if_both_are_large(owner, other);
-                let other = if self.heap.is_version_8 { other } else { other.assigned_to(owner.primitive_type())? };
+                let other = other.assigned_to(owner.primitive_type())?;
                 Some(Value::Int(self.heap.compare(owner, other)?))
             }
-            (_, Method::stream, []) if owner.is(Type::Collection) && !self.heap.is_version_8 => {
-                Some(self.stream(owner)?)
-            }
+            (_, Method::stream, []) if owner.is(Type::Collection) => Some(self.stream(owner)?),
             (Value::LazyStream(stream), ..) => Some(self.of_stream(stream, method, arguments, None)?),
             (Value::Halves(..), ..) => Some(self.heap.of_units(owner, method, arguments)?),
             (Value::BigInteger(digits), Method::doubleValue, []) => Some(self.heap.parse_number(Type::double, digits)?),
@@ -534,8 +523,8 @@ impl<'a> Machine<'a> {
             (Type::StringBuilder, _) => (Value::Builder(self.heap.new_list(Vec::new())?), Method::append),
             (Type::HashSet, _) => (Value::View(self.heap.new_map()?, Part::Set), Method::addAll),
             (Type::HashMap | Type::LinkedHashMap, _) => (Value::Map(self.heap.new_map()?), Method::putAll),
-            (Type::Date, []) => return Ok(self.heap.date(self.now, Class::Date)),
-            (Type::Date, [millis]) => return millis.to_long().map(|it| self.heap.date(it, Class::Date)),
+            (Type::Date, []) => return Ok(Value::Date(self.now, 0, Class::Date)),
+            (Type::Date, [millis]) => return millis.to_long().map(|it| Value::Date(it, 0, Class::Date)),
             (
                 Type::Exception | Type::RuntimeException | Type::IllegalArgumentException | Type::IllegalStateException,
                 [] | [_],

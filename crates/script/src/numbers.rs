@@ -199,7 +199,7 @@ pub fn cost_of_printing(number: f64) -> usize {
 }
 
 /// As Java prints a float or a double.
-pub fn decimal<F: Into<f64> + LowerExp + Display + FromStr + Copy>(number: F, is_version_8: bool) -> String {
+pub fn decimal<F: Into<f64> + LowerExp + Display + FromStr + Copy>(number: F) -> String {
     let value = number.into();
     if value.is_nan() {
         return "NaN".into();
@@ -212,7 +212,7 @@ pub fn decimal<F: Into<f64> + LowerExp + Display + FromStr + Copy>(number: F, is
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
     // Of the spellings with so many digits, Java takes the nearest, and the even one in a tie.
     let decimals = fraction.len();
-    let nearest = || if is_plain { format!("{number:.decimals$}") } else { format!("{number:.decimals$e}") };
-    let nearest = (!is_version_8).then(nearest).filter(|it| it.parse::<F>().is_ok_and(|it| it.into() == value));
+    let nearest = if is_plain { format!("{number:.decimals$}") } else { format!("{number:.decimals$e}") };
+    let nearest = Some(nearest).filter(|it| it.parse::<F>().is_ok_and(|it| it.into() == value));
     nearest.unwrap_or_else(|| format!("{whole}.{fraction}{power}")).replace('e', "E")
 }

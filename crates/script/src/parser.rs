@@ -31,11 +31,10 @@ pub struct Parser<'a> {
     height: u32,
     /// Each function's name, number of parameters and result.
     signatures: Vec<(&'a str, usize, Type)>,
-    is_version_8: bool,
     program: Program,
 }
 
-pub fn parse(is_version_8: bool, source: &str) -> Outcome<Program> {
+pub fn parse(source: &str) -> Outcome<Program> {
     let mut parser = Parser {
         tokens: tokens(source)?,
         next: 0,
@@ -47,7 +46,6 @@ pub fn parse(is_version_8: bool, source: &str) -> Outcome<Program> {
         slots: 0,
         height: 0,
         signatures: Vec::new(),
-        is_version_8,
         program: Program { source: source.into(), text: " ".into(), ..Program::default() },
     };
     parser.script().map_err(|fault| fault.at(parser.at()))?;

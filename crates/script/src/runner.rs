@@ -6,7 +6,7 @@ use crate::heap::{ELEMENT, Heap, MAX_IDLE_BYTES, Outcome, Span, Value};
 use crate::machine::Machine;
 use crate::tree::{Method as M, Type};
 use crate::{Fault, MAX_RUN_COST, Program, compile};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{
     Error, ErrorKind, FieldId, FieldKind, GeoPoint, Schema, ScriptField, ScriptResult, ScriptedValues, SearchScript,
     WallTime, number,
@@ -47,7 +47,6 @@ pub trait DocValues {
 
 /// Compiles the script of a search, and finds the fields that it can reach. `params` is the JSON of an object.
 pub fn bind(
-    rules: ClusterVersion,
     source: &str,
     params: String,
     variables: &[&str],
@@ -56,10 +55,7 @@ pub fn bind(
 ) -> Result<SearchScript, Error> {
     let program = compile(source)?;
     program.check_variables(variables)?;
-    let has_rules_of_9 = rules >= ClusterVersion::V9;
-    if has_rules_of_9 {
-        program.check_flaws()?;
-    }
+    program.check_flaws()?;
     let names = program.names().map(std::collections::BTreeSet::from_iter);
     let reachable = schema.iter().filter(|(_, field)| names.as_ref().is_none_or(|names| names.contains(&field.name)));
     let mut fields = Vec::from_iter(reachable.map(|(id, field)| ScriptField {
@@ -79,7 +75,7 @@ pub fn bind(
         reads_score: program.first_uses[3].is_some(),
         reads_documents: reads_id || program.mentions_source,
         reads_source: program.mentions_source,
-        has_rules_of_9: Since(has_rules_of_9),
+        has_rules_of_9: Since(true),
     })
 }
 
@@ -150,9 +146,8 @@ impl Runner {
 
     /// Reads the parameters.
     pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
-        let program = crate::compile_by_rules(!script.has_rules_of_9.0, &script.source)?;
+        let program = compile(&script.source)?;
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
-        heap.is_version_8 = !script.has_rules_of_9.0;
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;
         heap.keep();
         let formula =
@@ -359,9 +354,8 @@ impl Machine<'_> {
             }
             Some(&ScriptField { id, kind: Some(kind), .. }) => document.values.numbers(id, &mut |it| {
                 let value = match decode(kind, it) {
-                    _ if kind == FieldKind::Date => heap.date(it, Class::Zoned),
+                    _ if kind == FieldKind::Date => Value::Date(it, 0, Class::Zoned),
                     Some(value) => value,
-                    None if heap.is_version_8 => Value::double(number::decode(kind, it)),
                     None => {
                         // The spaces set its spelling apart from the text around it.
                         let spelled = push_text(heap, &format!(" {} ", number::to_u64(it)));

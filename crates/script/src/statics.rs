@@ -71,7 +71,7 @@ impl Machine<'_> {
                 Value::Long(if x - floor >= 0.5 { floor + 1.0 } else { floor } as i64)
             }
             (T::Math | T::def, ..) if arguments.len() <= 5 => {
-                self.heap.charge(if self.heap.is_version_8 { 0 } else { cost_of_an_angle(method) })?;
+                self.heap.charge(cost_of_an_angle(method))?;
                 let mut numbers = [0.0; 5];
                 numbers.iter_mut().zip(arguments).try_for_each(|(to, from)| from.to_double().map(|it| *to = it))?;
                 let numbers = &numbers[..arguments.len()];
@@ -110,9 +110,7 @@ impl Machine<'_> {
             }
             (T::String, M::join, &[separator, parts]) => {
                 let is_text = |it: &Value| it.is(T::String) || matches!(it, Value::Builder(_) | Value::Null);
-                if !self.heap.is_version_8
-                    && let Some(other) = self.heap.items(parts)?.into_iter().find(|it| !is_text(it))
-                {
+                if let Some(other) = self.heap.items(parts)?.into_iter().find(|it| !is_text(it)) {
                     return Err(Fault::cast(other, "String"));
                 }
                 self.heap.join(separator, parts, true)?
@@ -132,9 +130,9 @@ impl Machine<'_> {
                 })?
             }
             (T::System, M::currentTimeMillis, []) => Value::Long(self.now),
-            (T::Instant, M::ofEpochMilli, [millis]) => self.heap.date(millis.to_long()?, Class::Instant),
+            (T::Instant, M::ofEpochMilli, [millis]) => Value::Date(millis.to_long()?, 0, Class::Instant),
             (T::Instant, M::ofEpochSecond, [_]) => {
-                self.call(self.heap.date(0, Class::Instant), M::plusSeconds, arguments)?
+                self.call(Value::Date(0, 0, Class::Instant), M::plusSeconds, arguments)?
             }
             (T::Instant | T::ZonedDateTime, M::parse, &[Value::Text(text, _)]) => {
                 self.heap.charge(200 + text.len as usize)?;
@@ -157,7 +155,6 @@ impl Heap {
     pub fn parse_number(&mut self, ty: T, text: Span) -> Outcome<Value> {
         self.charge(8 * text.len as usize)?;
         match ty {
-            _ if self.is_version_8 => {}
             T::float => self.charge(cost_of_rounding::<f32>(bare_decimal(self.str(text))))?,
             T::double => self.charge(cost_of_rounding::<f64>(bare_decimal(self.str(text))))?,
             _ => {}

@@ -47,7 +47,7 @@ impl Heap {
 
     #[inline(never)]
     fn print_scalar(&mut self, value: Value, out: &mut Printed) -> Outcome<()> {
-        if matches!(value, Value::Float(_) | Value::Double(..)) && !self.is_version_8 {
+        if matches!(value, Value::Float(_) | Value::Double(..)) {
             self.charge(cost_of_printing(value.to_double()?))?;
         }
         let text = match (self.big_integer(value), value) {
@@ -57,10 +57,9 @@ impl Heap {
             (_, Value::Null | Value::Void) => "null".into(),
             (_, Value::Boolean(it)) => it.to_string(),
             (_, Value::Halves(..)) => return self.units_of(value).and_then(|units| self.print_units(&units, out)),
-            (_, Value::Char(it)) if !self.is_version_8 => return self.print_units(&[it], out),
-            (_, Value::Char(it)) => String::from_utf16_lossy(&[it]),
-            (_, Value::Float(it)) => decimal(it, self.is_version_8),
-            (_, Value::Double(it, _)) => decimal(it, self.is_version_8),
+            (_, Value::Char(it)) => return self.print_units(&[it], out),
+            (_, Value::Float(it)) => decimal(it),
+            (_, Value::Double(it, _)) => decimal(it),
             (_, Value::Date(millis, nanos, class)) => crate::dates::printed(millis, nanos, class)?,
             (_, Value::Weekday(day)) => WEEKDAYS[day as usize - 1].into(),
             _ => value.as_long().ok_or_else(|| Fault::cast(value, "String"))?.to_string(),
@@ -88,7 +87,7 @@ impl Heap {
 
     /// That of a collection's elements. Java has none for numbers of two types.
     pub fn natural_order(&mut self, a: Value, b: Value) -> Outcome<i32> {
-        if a.primitive_type() != b.primitive_type() && !self.is_version_8 {
+        if a.primitive_type() != b.primitive_type() {
             // The doc values of an `unsigned_long` are of one type there.
             let has_doc_value = [a, b].iter().any(|it| matches!(it, Value::Double(..)));
             return self.order_by_size(a, b).filter(|_| has_doc_value).ok_or_else(|| Fault::cast(b, &a.type_name()));
@@ -128,7 +127,7 @@ impl Heap {
                 let (a, b) = (key(a), key(b));
                 (if a.0 || b.0 { a.cmp(&b) } else { b.cmp(&a) }) as i32
             }
-            (Value::Byte(_) | Value::Short(_) | Value::Char(_), _) if !self.is_version_8 => a.to_int()? - b.to_int()?,
+            (Value::Byte(_) | Value::Short(_) | Value::Char(_), _) => a.to_int()? - b.to_int()?,
             (Value::Boolean(a), Value::Boolean(b)) => a.cmp(&b) as i32,
             _ => match (a.as_long().zip(b.as_long()), a.to_double()?, b.to_double()?) {
                 (Some((a, b)), ..) => a.cmp(&b) as i32,
@@ -162,7 +161,7 @@ impl Heap {
             (M::replace, [Text(old, _), _]) => old.len == 0 && own.chars().any(|it| it.len_utf16() == 2),
             _ => false,
         };
-        if !self.is_version_8 && (makes_halves() || arguments.iter().any(|it| matches!(it, Value::Halves(..)))) {
+        if makes_halves() || arguments.iter().any(|it| matches!(it, Value::Halves(..))) {
             return self.of_units(Text(span, 0), method, arguments).map(Some);
         }
         let made = match (method, arguments) {
@@ -189,11 +188,8 @@ impl Heap {
                     (M::contains, &[Text(other, _)]) => Boolean(own.contains(self.str(other))),
                     (M::startsWith, &[Text(other, _)]) => Boolean(own.starts_with(self.str(other))),
                     (M::endsWith, &[Text(other, _)]) => Boolean(own.ends_with(self.str(other))),
-                    (M::equalsIgnoreCase, &[Text(other, _)]) if !self.is_version_8 => {
-                        Boolean(own.chars().map(without_case).eq(self.str(other).chars().map(without_case)))
-                    }
                     (M::equalsIgnoreCase, &[Text(other, _)]) => {
-                        Boolean(own.to_lowercase() == self.str(other).to_lowercase())
+                        Boolean(own.chars().map(without_case).eq(self.str(other).chars().map(without_case)))
                     }
                     (M::equalsIgnoreCase, [Value::Null]) => Boolean(false),
                     (M::indexOf, &[Text(other, _)]) => position(own.find(self.str(other))),

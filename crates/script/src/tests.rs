@@ -1,18 +1,13 @@
 //! `testing/differential/scripts.py` holds the meaning of scripts to OpenSearch's. These hold them to their bounds.
 
 use crate::{Context, Edit, MAX_RUN_COST, Runner, bind, compile, run_update, update};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, Schema, ScriptedUpdate, WallTime};
 use serde_json::{Value as Json, json};
 
 fn edit(script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> {
-    edit_at(ClusterVersion::NEWEST, script, source, meter)
-}
-
-fn edit_at(rules: ClusterVersion, script: &str, source: &str, meter: &CostMeter) -> Result<String, Error> {
     let context = Context { source: source.as_bytes(), id: "1", version: Some(1), ..Context::default() };
-    match update(rules, script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit {
+    match update(script, br#"{"big":9400111899223197428490,"half":"\ud83d"}"#, context, meter)?.edit {
         Edit::Store(source) => Ok(String::from_utf8(source).unwrap()),
         other => Ok(format!("{other:?}")),
     }
@@ -84,16 +79,14 @@ fn an_error_says_where_and_why() {
 #[test]
 fn the_cost_of_a_run_is_on_record() {
     let script = "ctx._source.stock--; ctx._source.tags.sort((a, b) -> b.compareTo(a))";
-    let cost = |rules, limit| {
+    let cost = |limit| {
         let meter = CostMeter::new(limit);
-        let is_done = edit_at(rules, script, r#"{"stock":3,"tags":["a","b"]}"#, &meter).is_ok();
+        let is_done = edit(script, r#"{"stock":3,"tags":["a","b"]}"#, &meter).is_ok();
         assert_eq!(is_done, !meter.is_over());
         is_done.then(|| meter.spent())
     };
-    for (rules, recorded) in [(ClusterVersion::V8, 12_030), (ClusterVersion::V9, 12_584)] {
-        let costs = [u64::MAX, recorded, recorded - 1].map(|limit| cost(rules, limit));
-        assert_eq!(costs, [Some(recorded), Some(recorded), None]);
-    }
+    let recorded = 12_584;
+    assert_eq!([u64::MAX, recorded, recorded - 1].map(cost), [Some(recorded), Some(recorded), None]);
 }
 
 #[test]
@@ -123,19 +116,18 @@ fn no_mutation_of_a_script_panics() {
 }
 
 /// What a script stores in `x`, unless it fails, and its cost.
-fn stored_by(rules: ClusterVersion, script: &str) -> (Option<Json>, u64) {
+fn stored_by(script: &str) -> (Option<Json>, u64) {
     let source =
         r#"{"l":[3,1,2],"t":["new","oak"],"m":{"a":1,"b":2},"big":10000000000000000500,"e":"a🎁b"}"#.as_bytes();
     let (script, meter) = (format!("def s = ctx._source; {script}"), CostMeter::unlimited());
     let update = ScriptedUpdate { script, params: "{}".into(), upsert: None, runs_on_upsert: false, now: WallTime(0) };
-    let stored = match run_update(rules, &update, Context { source, version: Some(1), ..Context::default() }, &meter) {
+    let stored = match run_update(&update, Context { source, version: Some(1), ..Context::default() }, &meter) {
         Ok(Edit::Store(source)) => Some(serde_json::from_slice::<Json>(&source).unwrap()["x"].take()),
         _ => None,
     };
     (stored, meter.spent())
 }
 
-/// Version 8 gets each of these wrong, and must go on doing so.
 #[test]
 fn a_script_stores_what_opensearch_does_or_fails() {
     let cases = [
@@ -185,8 +177,7 @@ fn a_script_stores_what_opensearch_does_or_fails() {
         ("ctx.op = 'create'; s.x = 1", None),
     ];
     for (script, expected) in cases {
-        assert_eq!(stored_by(ClusterVersion::V9, script).0, expected, "{script}");
-        assert_ne!(stored_by(ClusterVersion::V8, script).0, expected, "{script}");
+        assert_eq!(stored_by(script).0, expected, "{script}");
     }
 }
 
@@ -202,29 +193,19 @@ fn a_string_that_was_cut_inside_an_emoji_has_the_methods_of_any_other() {
         ("[a.equalsIgnoreCase(a.toUpperCase()), a.equalsIgnoreCase('ab')]", json!([true, false])),
     ] {
         let script = format!("def a = s.e.substring(0, 2), b = s.e.substring(2); s.x = {expression}");
-        assert_eq!(stored_by(ClusterVersion::V9, &script).0, Some(expected), "{expression}");
+        assert_eq!(stored_by(&script).0, Some(expected), "{expression}");
     }
 }
 
 #[test]
 fn a_number_that_is_hard_to_round_costs_its_time() {
-    let surcharge = |rules| {
-        let cost = |number| stored_by(rules, &format!("Double.parseDouble('{number}')")).1;
-        cost("2.4703282292062327208828e-324") - cost("2.5000000000000000000000e-300")
-    };
-    assert_eq!([ClusterVersion::V8, ClusterVersion::V9].map(surcharge), [0, 99_500]);
+    let cost = |number| stored_by(&format!("Double.parseDouble('{number}')")).1;
+    assert_eq!(cost("2.4703282292062327208828e-324") - cost("2.5000000000000000000000e-300"), 99_500);
 }
 
 #[test]
 fn a_run_that_is_not_brief_leaves_its_credit_for_the_next_try() {
-    let script = bind(
-        ClusterVersion::NEWEST,
-        "int n = 0; while (n < 100000) { n++ } n",
-        "{}".into(),
-        &[],
-        &Schema::default(),
-        WallTime(0),
-    );
+    let script = bind("int n = 0; while (n < 100000) { n++ } n", "{}".into(), &[], &Schema::default(), WallTime(0));
     let mut runner = Runner::new(script.unwrap().into()).unwrap();
     assert!((0..200).all(|_| runner.briefly(|it| it.number_of_bucket(Vec::new())).is_none()));
     assert_eq!(runner.number_of_bucket(Vec::new()), Ok(Some(100_000.0)));

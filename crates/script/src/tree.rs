@@ -85,7 +85,7 @@ type Child = Box<Expression>;
 pub enum Kind {
     Constant(Value),
     /// A whole number that no `long` can hold, with the place of its digits.
-    BigInteger(f64, u32),
+    BigInteger(u32),
     Variable(usize),
     List(Vec<Expression>),
     /// Keys and values, by turns.

@@ -2,8 +2,7 @@
 
 use crate::heap::{Heap, Outcome, Value};
 use crate::machine::Machine;
-use crate::{Fault, MAX_RUN_COST, Program, compile_by_rules};
-use epochal_compat::ClusterVersion;
+use crate::{Fault, MAX_RUN_COST, Program, compile};
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, ScriptedUpdate};
 
@@ -48,33 +47,19 @@ pub struct Edited {
 }
 
 /// Runs a script on a document. If the meter is over its limit afterwards, the outcome says nothing of the script.
-pub fn update(
-    rules: ClusterVersion,
-    script: &str,
-    params: &[u8],
-    context: Context,
-    meter: &CostMeter,
-) -> Result<Edited, Error> {
+pub fn update(script: &str, params: &[u8], context: Context, meter: &CostMeter) -> Result<Edited, Error> {
     meter.charge(COMPILING * script.len().min(crate::MAX_SCRIPT_BYTES))?;
-    let program = compile_by_rules(rules < ClusterVersion::V9, script)?;
+    let program = compile(script)?;
     program.check_variables(&["ctx"])?;
     let mut heap = Heap::new(&program.text, params.len() + context.source.len() + 256, MAX_RUN_COST.min(meter.left()));
-    heap.is_version_8 = rules < ClusterVersion::V9;
-    if !heap.is_version_8 {
-        program.check_flaws()?;
-    }
+    program.check_flaws()?;
     let edited = heap.run(|heap| edit(&program, heap, params, context));
     meter.charge(heap.spent.min(MAX_RUN_COST + 1) as usize)?;
     edited.map_err(|fault| fault.into_error("runtime", script))
 }
 
 /// Does the script of an `_update`, to the source in `context` if that has a version, and otherwise to the `upsert`.
-pub fn run_update(
-    rules: ClusterVersion,
-    of: &ScriptedUpdate<impl AsRef<[u8]>>,
-    context: Context,
-    meter: &CostMeter,
-) -> Result<Edit, Error> {
+pub fn run_update(of: &ScriptedUpdate<impl AsRef<[u8]>>, context: Context, meter: &CostMeter) -> Result<Edit, Error> {
     let source = match (context.version, &of.upsert) {
         (Some(_), _) => context.source,
         (None, Some(upsert)) if of.runs_on_upsert => upsert.as_ref(),
@@ -82,7 +67,7 @@ pub fn run_update(
         (None, None) => return Err(ErrorKind::DocumentMissing.because(format!("[{}]: document missing", context.id))),
     };
     let script = String::from_utf8_lossy(of.script.as_ref());
-    match update(rules, &script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
+    match update(&script, of.params.as_ref(), Context { source, now: of.now.0, ..context }, meter)? {
         Edited { address: Some(_), .. } => {
             Err(ErrorKind::Script.because("an update cannot change [_index], [_id] or [_routing]"))
         }
@@ -127,7 +112,7 @@ fn edit(program: &Program, heap: &mut Heap, params: &[u8], context: Context) -> 
         ("none" | "noop", _) => Edit::Leave,
         ("delete", _) => Edit::Delete,
         // OpenSearch would pass over the write in silence.
-        (op @ ("index" | "create"), _) if op != first_op && !heap.is_version_8 => {
+        (op @ ("index" | "create"), _) if op != first_op => {
             return Err(Fault::new(format!("[ctx.op] is [{first_op}] for this document, and cannot become [{op}]")));
         }
         ("index" | "create", source @ Value::Map(_)) => {

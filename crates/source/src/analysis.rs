@@ -9,7 +9,6 @@ use crate::terms::Terms;
 use crate::value::coerce;
 use crate::word_order::{Occurrence, WordOrder};
 use crate::words::words_in;
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
     ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, FieldOption, Head, Headed, Schema, Term, length,
@@ -61,18 +60,7 @@ impl Analysis {
 
     /// The same, charging for the work and for the terms that it finds.
     pub fn read_metered(&mut self, schema: &Schema, source: &[u8], meter: &CostMeter) -> Result<(), Error> {
-        self.read_by_rules_of(ClusterVersion::NEWEST, schema, source, meter)
-    }
-
-    /// The same, refusing what an earlier cluster version does.
-    pub fn read_by_rules_of(
-        &mut self,
-        version: ClusterVersion,
-        schema: &Schema,
-        source: &[u8],
-        meter: &CostMeter,
-    ) -> Result<(), Error> {
-        self.read_beside(version, schema, None, source, Known::default(), meter)
+        self.read_beside(schema, None, source, Known::default(), meter)
     }
 
     /// Reads a stored source again, exactly as it was read when the schema had this extent.
@@ -90,7 +78,7 @@ impl Analysis {
         let next = next.filter(|(_, analysis)| analysis.findings.codes.is_none());
         let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
         let meter = CostMeter::unlimited();
-        self.read_beside(ClusterVersion::NEWEST, schema, Some(extent), source, known.unwrap_or_default(), &meter)?;
+        self.read_beside(schema, Some(extent), source, known.unwrap_or_default(), &meter)?;
         // One member of a field may have been passed over, and another not.
         if self.buffers.has_final_dots && self.buffers.passed.contains(&true) {
             return self.read_again(schema, extent, source, None);
@@ -106,7 +94,6 @@ impl Analysis {
 
     fn read_beside(
         &mut self,
-        version: ClusterVersion,
         schema: &Schema,
         accepted: Option<Extent>,
         source: &[u8],
@@ -124,15 +111,7 @@ impl Analysis {
         findings.lengths.resize(schema.fields.len(), None);
         let mut finder = Finder { schema, findings, meter, charged: 0 };
         let outcome = Cursor::at_object(source).and_then(|start| {
-            document::walk_with(
-                schema,
-                accepted,
-                start.by_rules_of(version),
-                known,
-                &mut self.buffers,
-                meter,
-                &mut finder,
-            )
+            document::walk_with(schema, accepted, start, known, &mut self.buffers, meter, &mut finder)
         });
         let outcome = outcome.and_then(|()| {
             self.findings.finish(schema);

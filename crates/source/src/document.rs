@@ -227,7 +227,7 @@ pub fn flat_objects<'a>(source: &'a [u8], path: &str) -> Vec<&'a str> {
             Shape::Array => cursor.array(|cursor| find(cursor, rest, found)),
             Shape::Object if rest.is_empty() => cursor.skip_stored().map(|object| found.push(object)),
             Shape::Object => cursor.object(|cursor, key| {
-                let after = rest.strip_prefix(cursor.field_name(&key.decode()));
+                let after = rest.strip_prefix(crate::field_name(&key.decode()));
                 match after.and_then(|after| if after.is_empty() { Some("") } else { after.strip_prefix('.') }) {
                     Some(rest) => find(cursor, rest, found),
                     None => cursor.skip_stored().map(drop),
@@ -335,7 +335,7 @@ impl<V: Visitor> Walk<'_, V> {
             if parent > 0 {
                 self.buffers.path.push('.');
             }
-            let name = cursor.field_name(key);
+            let name = crate::field_name(key);
             self.buffers.has_final_dots |= name.len() < key.len();
             self.buffers.path.push_str(name);
             self.member(cursor)?;
@@ -463,8 +463,7 @@ impl<V: Visitor> Walk<'_, V> {
             return self.visitor.value(id, field, json).map(|()| true).map_err(|error| unfit(field, &error.reason));
         }
         let (is_lenient, is_strict) = (field.has(&FieldOption::IgnoreMalformed), field.has(&FieldOption::NoCoercion));
-        if is_lenient && cursor.ignores_objects && field.kind != FieldKind::GeoPoint && cursor.shape() == Shape::Object
-        {
+        if is_lenient && field.kind != FieldKind::GeoPoint && cursor.shape() == Shape::Object {
             return cursor.check().map(|()| true);
         }
         if !(is_lenient || is_strict) || field.kind == FieldKind::GeoPoint || cursor.shape() != Shape::Scalar {

@@ -9,7 +9,6 @@ use crate::mapping::{add_properties, prefer_default_search};
 use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, doc_count, excerpt};
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
     Error, ErrorKind, Extent, Field, FieldKind, Fractions, MappingChange, MappingOptions, Schema, UnknownFields,
@@ -31,7 +30,6 @@ pub type Leave<'a> = &'a dyn Fn(usize) -> Result<(), Error>;
 /// Collects what some documents add to a schema.
 pub struct Discovery<'a> {
     known: &'a Schema,
-    version: ClusterVersion,
     /// See [`Discovery::with_precedents`].
     has_precedents: bool,
     /// See [`Discovery::without_rules`].
@@ -50,14 +48,8 @@ pub struct Discovery<'a> {
 impl<'a> Discovery<'a> {
     /// Starts from an index's mapping.
     pub fn new(known: &'a Schema) -> Discovery<'a> {
-        Discovery::at(ClusterVersion::NEWEST, known)
-    }
-
-    /// The same, in a cluster that may not have finished an upgrade.
-    pub fn at(version: ClusterVersion, known: &'a Schema) -> Discovery<'a> {
         Discovery {
             known,
-            version,
             has_precedents: false,
             lacks_rules: false,
             is_barred: false,
@@ -130,7 +122,7 @@ impl<'a> Discovery<'a> {
         let Some(start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(()) };
         let schema = self.grown.as_mut().expect("it was made for this source");
         let before = schema.extent();
-        let templates = Templates::of(self.version, schema)?;
+        let templates = Templates::of(schema)?;
         let mut growth = Growth::new(schema, &templates, yielder);
         let mut outcome = growth.members("", &mut start.clone());
         for path in growth.whole.iter().chain(&growth.floats) {
@@ -149,11 +141,11 @@ impl<'a> Discovery<'a> {
         }
         // Likewise if it has this member, which in OpenSearch makes a document count so many times.
         let adds_doc_count = schema.fields[before.fields..].iter().any(|field| field.path == doc_count::DOC_COUNT);
-        if adds_doc_count && !self.has_precedents && self.version >= ClusterVersion::V9 {
+        if adds_doc_count && !self.has_precedents {
             outcome = Err(doc_count::refusal());
         }
         let weight = self.weight + schema.weight_beyond(before);
-        let check = |source: &[u8]| match check_fit(self.version, schema, before, source, leave) {
+        let check = |source: &[u8]| match check_fit(schema, before, source, leave) {
             Err(error) if self.has_precedents && is_too_costly(&error) => Ok(()),
             fit => fit,
         };
@@ -168,7 +160,7 @@ impl<'a> Discovery<'a> {
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let Some(mut start) = self.start_if_unknown(source, &mut yielder)? else { return Ok(false) };
         let schema = self.grown.as_mut().expect("it was made for this source");
-        let templates = Templates::of(self.version, schema)?;
+        let templates = Templates::of(schema)?;
         let mut growth = Growth { may_add: false, ..Growth::new(schema, &templates, yielder) };
         let outcome = growth.members("", &mut start);
         if growth.has_met_one { Ok(true) } else { outcome.map(|()| false) }
@@ -178,17 +170,12 @@ impl<'a> Discovery<'a> {
     fn start_if_unknown<'s>(&mut self, source: &'s [u8], yielder: &mut Yielder) -> Result<Option<Cursor<'s>>, Error> {
         self.check_unbarred()?;
         let Ok(start) = Cursor::at_object(source) else { return Ok(None) };
-        let start = start.by_rules_of(self.version);
         let all_known = self.knows_all(&start, yielder);
         if yielder.is_refused {
             return all_known.map(|_| None);
         }
-        if matches!(all_known, Ok(true)) || start.clone().by_rules_of(ClusterVersion::V7).check().is_err() {
+        if matches!(all_known, Ok(true)) || start.clone().check().is_err() {
             return Ok(None);
-        }
-        // This cannot be left to its partition, which may go by a newer version by then, and would ignore its new fields.
-        if self.version < ClusterVersion::V7 {
-            start.clone().by_rules_of(self.version).check()?;
         }
         if self.lacks_rules {
             return Err(ErrorKind::UnmappedForNow.because(
@@ -198,20 +185,14 @@ impl<'a> Discovery<'a> {
 
         self.grown.get_or_insert_with(|| {
             self.weight = self.known.weight();
-            let mut schema = self.known.clone();
-            // The first epoch after an upgrade gives them, and this write may be what makes that epoch.
-            schema.fields.iter_mut().for_each(Field::give_present_rules);
-            if self.version < ClusterVersion::V8 {
-                schema.settings.remove(Schema::FIELDS_LIMIT);
-            }
-            schema
+            self.known.clone()
         });
         Ok(Some(start))
     }
 
     /// Finds a source's fault in what is mapped already.
     pub fn check_fit(&self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        check_fit(self.version, self.schema(), self.schema().extent(), source, leave)
+        check_fit(self.schema(), self.schema().extent(), source, leave)
     }
 
     /// The outermost paths of a source that the index's mapping lacks, unless they are many. Until one of them is mapped,
@@ -226,7 +207,7 @@ impl<'a> Discovery<'a> {
             }
         };
         let mut yielder = Yielder { leave, items: 0, is_refused: false };
-        let mut start = Cursor::at_object(source).ok()?.by_rules_of(self.version);
+        let mut start = Cursor::at_object(source).ok()?;
         glance(self.known, &mut PathHashes::default(), false, &mut String::new(), &mut start, &mut note, &mut yielder)
             .ok()?;
         (paths.len() <= MAX_UNKNOWN_PATHS).then_some(paths)
@@ -282,19 +263,12 @@ fn may_add(rule: UnknownFields) -> bool {
 }
 
 /// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
-fn check_fit(
-    version: ClusterVersion,
-    schema: &Schema,
-    before: Extent,
-    source: &[u8],
-    leave: Leave,
-) -> Result<(), Error> {
-    // What only version 7 refuses is left for a partition to say.
-    let (rules, mut max_cost) = (version.max(ClusterVersion::V8), FIRST_COST);
+fn check_fit(schema: &Schema, before: Extent, source: &[u8], leave: Leave) -> Result<(), Error> {
+    let mut max_cost = FIRST_COST;
     loop {
         leave((max_cost / COST_OF_A_BYTE) as usize)?;
         let meter = CostMeter::new(max_cost);
-        let outcome = Analysis::default().read_by_rules_of(rules, schema, source, &meter);
+        let outcome = Analysis::default().read_metered(schema, source, &meter);
         if !meter.is_over() {
             return outcome;
         }
@@ -303,7 +277,7 @@ fn check_fit(
             let mut earlier = schema.clone();
             earlier.truncate(before);
             let meter = CostMeter::new(max_cost);
-            let _ = Analysis::default().read_by_rules_of(rules, &earlier, source, &meter);
+            let _ = Analysis::default().read_metered(&earlier, source, &meter);
             return if meter.is_over() { Ok(()) } else { outcome };
         }
         max_cost = (4 * max_cost).min(MAX_DOCUMENT_COST);
@@ -344,7 +318,7 @@ fn glance(
         Shape::Array => cursor.array(|cursor| glance(schema, hashes, lacks_rules, path, cursor, unknown, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
             yielder.tick()?;
-            path.push_str(cursor.field_name(&key.decode()));
+            path.push_str(crate::field_name(&key.decode()));
             if let Some(field) = hashes.find(&schema.fields, path) {
                 let is_empty = matches!(cursor.skip()?, "null" | "[]");
                 for target in field.copy_targets().filter(|_| !is_empty) {
@@ -397,7 +371,7 @@ impl<'a> Growth<'a> {
     }
 
     fn members(&mut self, prefix: &str, cursor: &mut Cursor) -> Result<(), Error> {
-        cursor.object(|cursor, key| self.value(&format!("{prefix}{}", cursor.field_name(&key.decode())), cursor))
+        cursor.object(|cursor, key| self.value(&format!("{prefix}{}", crate::field_name(&key.decode())), cursor))
     }
 
     fn value(&mut self, path: &str, cursor: &mut Cursor) -> Result<(), Error> {
@@ -585,13 +559,4 @@ fn detect(options: &MappingOptions, value: Scalar) -> Option<Detected> {
 /// A date field would take `"2024"` or `"17"`, but a number in quotes is no reason to make one.
 fn is_date(text: &str) -> bool {
     text.parse::<f64>().is_err() && date::parse(text, date::Round::Down).is_some()
-}
-
-#[test]
-fn a_source_that_only_a_newer_version_takes_is_refused_and_not_passed_on_without_its_fields() {
-    let schema = Schema::default();
-    let source = br#"{"title": "nice \ud83d"}"#;
-    assert_eq!(Discovery::at(ClusterVersion::V6, &schema).read(source).unwrap_err().kind, ErrorKind::BadDocument);
-    let mut discovery = Discovery::at(ClusterVersion::V7, &schema);
-    assert!(discovery.read(source).is_ok() && discovery.finish().is_some());
 }

@@ -1,7 +1,6 @@
 //! Partial updates: merges the `doc` of an `_update` into the stored source.
 
 use crate::json::{Cursor, Quoted, Scalar, Shape, write_key};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Error, cost::CostMeter};
 use smallvec::SmallVec;
 use std::borrow::Cow;
@@ -16,35 +15,24 @@ const ELEMENT_COST: usize = 20;
 /// An object is merged into an object, key by key. Any other value, null and arrays included, replaces what was there.
 /// Keys keep their order, with new ones last, and values that do not change keep their exact text.
 pub fn merge(source: &[u8], patch: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-    merge_metered(source, patch, ClusterVersion::NEWEST, &CostMeter::unlimited())
+    merge_metered(source, patch, &CostMeter::unlimited())
 }
 
-/// The same by the rules of a cluster version, charging for all but one pass over the source.
-pub fn merge_metered(
-    source: &[u8],
-    patch: &[u8],
-    version: ClusterVersion,
-    meter: &CostMeter,
-) -> Result<Option<Vec<u8>>, Error> {
+/// The same, charging for all but one pass over the source.
+pub fn merge_metered(source: &[u8], patch: &[u8], meter: &CostMeter) -> Result<Option<Vec<u8>>, Error> {
     meter.charge(4 * patch.len())?;
     let mut out = Vec::with_capacity(source.len() + patch.len());
-    let mut patch = Cursor::at_object(patch)?.by_rules_of(version);
+    let mut patch = Cursor::at_object(patch)?;
     let mut checker = patch.clone();
     checker.check()?;
     checker.finish()?;
 
-    let changed = merge_objects(&mut Cursor::at_object(source)?, &mut patch, &mut out, version, meter)?;
+    let changed = merge_objects(&mut Cursor::at_object(source)?, &mut patch, &mut out, meter)?;
     Ok(changed.then_some(out))
 }
 
 /// Reads an object from each cursor, writes their merger, and tells whether it differs from the source.
-fn merge_objects(
-    source: &mut Cursor,
-    patch: &mut Cursor,
-    out: &mut Vec<u8>,
-    version: ClusterVersion,
-    meter: &CostMeter,
-) -> Result<bool, Error> {
+fn merge_objects(source: &mut Cursor, patch: &mut Cursor, out: &mut Vec<u8>, meter: &CostMeter) -> Result<bool, Error> {
     let mut edits = Members::read(patch, meter)?;
     let mut changed = false;
     out.push(b'{');
@@ -53,10 +41,10 @@ fn merge_objects(
         match edits.take(&key.decode()) {
             None => out.extend_from_slice(source.skip()?.as_bytes()),
             Some((mut edit, _)) if edit.shape() == Shape::Object && source.shape() == Shape::Object => {
-                changed |= merge_objects(source, &mut edit, out, version, meter)?;
+                changed |= merge_objects(source, &mut edit, out, meter)?;
             }
             Some((edit, new)) => {
-                let same = equal(source.clone(), edit, version, meter)?;
+                let same = equal(source.clone(), edit, meter)?;
                 let old = source.skip()?;
                 out.extend_from_slice(if same { old } else { new }.as_bytes());
                 changed |= !same;
@@ -74,21 +62,21 @@ fn merge_objects(
 }
 
 /// Whether two valid values mean the same, whatever their spacing, escapes and order of keys.
-fn equal(mut a: Cursor, mut b: Cursor, version: ClusterVersion, meter: &CostMeter) -> Result<bool, Error> {
+fn equal(mut a: Cursor, mut b: Cursor, meter: &CostMeter) -> Result<bool, Error> {
     match (a.shape(), b.shape()) {
         (Shape::Scalar, Shape::Scalar) => Ok(match (a.scalar()?, b.scalar()?) {
             (Scalar::Null, Scalar::Null) => true,
             (Scalar::Boolean(a), Scalar::Boolean(b)) => a == b,
             (Scalar::Number(a), Scalar::Number(b)) => {
                 // A source is kept, and its keywords and longs are indexed, by the text of its numbers.
-                a == b || (version < ClusterVersion::V7 && are_one_double(a, b))
+                a == b
             }
             (Scalar::String(a), Scalar::String(b)) => a.means_the_same_as(b),
             _ => false,
         }),
         (Shape::Array, Shape::Array) => loop {
             match (a.next_element(), b.next_element()) {
-                (true, true) if equal(a.clone(), b.clone(), version, meter)? => {
+                (true, true) if equal(a.clone(), b.clone(), meter)? => {
                     meter.charge(ELEMENT_COST + a.skip()?.len() + b.skip()?.len())?;
                 }
                 (more, more_too) => return Ok(!more && !more_too),
@@ -98,18 +86,12 @@ fn equal(mut a: Cursor, mut b: Cursor, version: ClusterVersion, meter: &CostMete
             let a = Members::read(&mut a, meter)?.0;
             let b = Members::read(&mut b, meter)?.0;
             let same_length = a.len() == b.len();
-            a.into_iter().zip(b).try_fold(same_length, |same, (a, b)| {
-                Ok(same && a.name == b.name && equal(a.value, b.value, version, meter)?)
-            })
+            a.into_iter()
+                .zip(b)
+                .try_fold(same_length, |same, (a, b)| Ok(same && a.name == b.name && equal(a.value, b.value, meter)?))
         }
         _ => Ok(false),
     }
-}
-
-/// `1.0` and `1.00` are, but not `1`.
-fn are_one_double(a: &str, b: &str) -> bool {
-    let float = |text: &str| text.contains(['.', 'e', 'E']).then(|| text.parse().ok().map(f64::to_bits)).flatten();
-    float(a).is_some_and(|a| Some(a) == float(b))
 }
 
 /// The members of a valid object, sorted by name so that a wide patch to a wide source does not take quadratic time.

@@ -65,7 +65,7 @@ impl Search<'_> {
             Shape::Array => cursor.array(|cursor| self.value(cursor)),
             Shape::Object => cursor.object(|cursor, key| {
                 self.path.extend((parent > 0).then_some('.'));
-                self.path.push_str(cursor.field_name(&key.decode()));
+                self.path.push_str(crate::field_name(&key.decode()));
                 self.value(cursor).map(|()| self.path.truncate(parent))
             }),
         }

@@ -2,9 +2,7 @@
 
 use crate::analyzer::WholeName;
 use crate::mapping::{add_properties, as_object, check_nesting, invalid, show};
-use crate::structured::tree::Tree;
-use epochal_compat::ClusterVersion;
-use epochal_model::{Error, Field, Pattern, Schema};
+use epochal_model::{Error, Pattern, Schema};
 use serde_json::{Value as Json, json};
 
 const MAX_BYTES: usize = 64 << 10;
@@ -20,8 +18,6 @@ const OPTIONS_OF_TEXTS: [&str; 4] = ["norms", "index_options", "index_phrases", 
 /// The templates without their names, in order.
 pub struct Templates {
     list: Vec<Template>,
-    /// Partitions apply them to what a script makes, so the rules of earlier versions stay.
-    version: ClusterVersion,
 }
 
 struct Template {
@@ -68,31 +64,12 @@ impl Templates {
         obstacles.finish().map(|()| texts)
     }
 
-    /// Whether any has `match_pattern`, or could map a field that is new.
-    pub fn any_needs_version_8(schema: &Schema, is_new: impl Fn(&Field) -> bool) -> bool {
-        let named = Templates::render(schema);
-        named.as_array().into_iter().flatten().filter_map(|it| unnamed(it).ok()).any(|template| {
-            let given = template["mapping"].get("type").and_then(Json::as_str).filter(|it| *it != "{dynamic_type}");
-            let makes_a_new_field = |kind: &str| {
-                let (mut made, mut definition) = (crate::mapping::emptied(schema), template["mapping"].clone());
-                definition["type"] = given.unwrap_or(kind).into();
-                _ = add_properties(&mut made, "", &json!({"template": definition}));
-                made.fields.iter().any(&is_new)
-            };
-            template.get("match_pattern").is_some() || ["text", "long", "date"].into_iter().any(makes_a_new_field)
-        })
-    }
-
     pub fn render(schema: &Schema) -> Json {
         schema.templates.iter().filter_map(|text| text.parse::<Json>().ok()).collect()
     }
 
-    pub fn of(version: ClusterVersion, schema: &Schema) -> Result<Templates, Error> {
-        let named = match version < ClusterVersion::V9 {
-            // As the replicas of an older build read them.
-            true => schema.templates.iter().filter_map(|text| Tree::parse_like_a_point(text).ok()).collect(),
-            false => Templates::render(schema),
-        };
+    pub fn of(schema: &Schema) -> Result<Templates, Error> {
+        let named = Templates::render(schema);
         let prepare = |template: &Json| Template {
             patterns: CONDITIONS.map(|key| {
                 template[key].as_str().map(|text| match is_regex(template, key) {
@@ -108,7 +85,7 @@ impl Templates {
             .flatten()
             .map(|it| unnamed(it).map(prepare))
             .collect::<Result<_, _>>()
-            .map(|list| Templates { list, version })
+            .map(|list| Templates { list })
     }
 
     /// How the first template that fits would map a field, in place of its usual definition.
@@ -129,7 +106,7 @@ impl Templates {
         let name = String::from_iter(name.chars().take(MAX_NAME_CHARS));
         let dynamic_type = usual["type"].as_str().unwrap_or_default();
         let mut mapping = template.mapping.clone();
-        if dynamic_type != "text" && self.version >= ClusterVersion::V9 {
+        if dynamic_type != "text" {
             remove_options_of_texts(&mut mapping);
         }
         let mut definition =
@@ -137,9 +114,7 @@ impl Templates {
         if definition.get("type").is_none() {
             definition["type"] = usual["type"].clone();
         }
-        if self.version >= ClusterVersion::V9 {
-            adapt(&mut definition, usual);
-        }
+        adapt(&mut definition, usual);
         Some(definition)
     }
 
@@ -147,7 +122,7 @@ impl Templates {
     pub fn definition_of_array(&self, path: &str) -> Option<Json> {
         let definition = self.definition(path, "object", &json!({"type": "object"}))?;
         let reads_arrays = definition["type"] == "geo_point" || definition["type"] == "completion";
-        (reads_arrays && self.version >= ClusterVersion::V9).then_some(definition)
+        reads_arrays.then_some(definition)
     }
 }
 
@@ -207,18 +182,5 @@ fn check(schema: &Schema, template: &Json) -> Result<(), Error> {
     match as_object(definition, "mapping")?.get("type").filter(|given| *given != "{dynamic_type}") {
         Some(_) => add_properties(&mut crate::mapping::emptied(schema), "", &json!({"template": definition})),
         None => Ok(()),
-    }
-}
-
-#[test]
-fn before_version_9_a_template_gives_just_what_it_spells_out() {
-    let mapping = json!({"norms": "no", "store": true});
-    let schema = Schema { templates: vec![json!({"all": {"mapping": mapping}}).to_string()], ..Schema::default() };
-    for version in [ClusterVersion::V7, ClusterVersion::V8] {
-        for kind in ["long", "date", "object"] {
-            let usual = json!({"type": kind, "format": "yyyy"});
-            let definition = Templates::of(version, &schema).unwrap().definition("it", kind, &usual);
-            assert_eq!(definition, Some(json!({"norms": "no", "store": true, "type": kind})));
-        }
     }
 }

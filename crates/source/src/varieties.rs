@@ -1,7 +1,6 @@
-//! The parts of a mapping that came with cluster version 8: the [varieties](Variety) of field, and their parameters.
+//! The [varieties](Variety) of field, and their parameters.
 use crate::mapping::{as_object, invalid, show};
 use crate::structured::{contexts_of, max_input_length};
-use crate::templates::Templates;
 use crate::{ADDRESS_ORDER, Analyzer, date, excerpt};
 use epochal_model::{Error, Field, FieldKind, FieldOption, MappingOptions, Schema, SourceFilter, Variety};
 use serde_json::{Value as Json, json};
@@ -66,7 +65,7 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
         return Ok(true);
     }
     match (parameter, variety) {
-        // Where it says nothing new it is not kept, as it was not before cluster version 8.
+        // Where it says nothing new it is not kept.
         ("similarity", _) if value.is_null() || value == "BM25" && schema.similarity_named("default").is_none() => {}
         ("similarity", _) if is_text || field.kind == FieldKind::Keyword => {
             schema
@@ -251,33 +250,5 @@ pub(crate) fn render_root_parameters(options: &MappingOptions, root: &mut Json) 
     }
     if options.detects_numbers {
         root["numeric_detection"] = true.into();
-    }
-}
-
-/// Something in a mapping or in its analyzers that a node of cluster version 7 could not read, or would misread.
-pub fn what_needs_version_8(schema: &Schema) -> Option<String> {
-    let has_synonyms = |name: &str| Analyzer::named(schema, name).is_some_and(Analyzer::has_synonyms);
-    let is_new =
-        |name: &str| schema.analyzers.pipeline(name, false).is_none() && crate::analyzer::is_built_in_since_8(name);
-    let is_new_field = |field: &&Field| {
-        field.options.iter().any(FieldOption::needs_version_8)
-            || field.analyzer.as_deref().is_some_and(|name| field.kind == FieldKind::Text && has_synonyms(name))
-            || field.analyzer.as_deref().into_iter().chain(field.search_analyzer()).any(is_new)
-    };
-    let has_new_synonyms = |name: &String| {
-        let analyzer = Analyzer::named(schema, name);
-        has_synonyms(name) && (name == "default" || !analyzer.is_some_and(Analyzer::has_plain_synonyms))
-    };
-    if let Some(field) = schema.fields.iter().find(is_new_field) {
-        Some(format!("the definition of [{}]", field.name))
-    } else if schema.analyzers.need_version_8() || schema.analyzers.by_name.keys().any(has_new_synonyms) {
-        Some("this [analysis]".into())
-    } else if schema.fields.len() + schema.objects.len() > Schema::MAX_FIELDS {
-        Some(format!("a mapping of over {} fields", Schema::MAX_FIELDS))
-    } else if *schema.options.0 != MappingOptions::default() {
-        Some("[_source], or the detection of dates or numbers, in a mapping".into())
-    } else {
-        Templates::any_needs_version_8(schema, |field| is_new_field(&field))
-            .then(|| "one of the [dynamic_templates]".into())
     }
 }

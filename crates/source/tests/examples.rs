@@ -226,8 +226,7 @@ fn a_patch_pays_for_each_level_at_which_its_values_are_passed_over() {
     let cost = |depth| {
         let nested = format!(r#"{}"{}"{}"#, r#"{"a":"#.repeat(depth), "x".repeat(10_000), "}".repeat(depth));
         let meter = epochal_model::cost::CostMeter::unlimited();
-        let version = epochal_compat::ClusterVersion::NEWEST;
-        assert_eq!(epochal_source::merge_metered(nested.as_bytes(), nested.as_bytes(), version, &meter), Ok(None));
+        assert_eq!(epochal_source::merge_metered(nested.as_bytes(), nested.as_bytes(), &meter), Ok(None));
         meter.spent()
     };
     assert!(cost(90) - cost(1) >= 89 * 10_000);

@@ -1,6 +1,5 @@
 //! Each function that reads JSON in place, against a slow and obvious twin that works on a tree.
 
-use epochal_compat::ClusterVersion;
 use epochal_json::Raw;
 use epochal_model::cost::CostMeter;
 use epochal_model::{ColumnId, FieldKind, Schema, SourceFilter, Term, length};
@@ -223,16 +222,13 @@ proptest! {
             let at = at.index(text.len());
             text.splice(at..at + removed, inserted);
         }
-        let valid = serde_json::from_slice::<Map<String, Value>>(&text).is_ok();
         let is_json = epochal_json::from_slice::<Raw>(&text).is_ok_and(|it| it.get().starts_with('{') && is_valid_at_version_7(it));
         let meter = CostMeter::unlimited();
-        for (version, may_pass) in [(ClusterVersion::V6, valid), (ClusterVersion::V7, is_json)] {
-            match merge_metered(b"{}", &text, version, &meter) {
-                Ok(_) => prop_assert!(may_pass),
-                Err(error) => prop_assert!(!may_pass || error.reason.contains("duplicate"), "{error}"),
-            }
-            prop_assert!(Analysis::default().read_by_rules_of(version, &schema(), &text, &meter).is_err() || may_pass);
+        match merge_metered(b"{}", &text, &meter) {
+            Ok(_) => prop_assert!(is_json),
+            Err(error) => prop_assert!(!is_json || error.reason.contains("duplicate"), "{error}"),
         }
+        prop_assert!(Analysis::default().read_metered(&schema(), &text, &meter).is_err() || is_json);
 
         // What should only ever be given a valid source must still survive another.
         let _ = merge(&text, br#"{"a": {"b": [1]}, "o": [{}]}"#);

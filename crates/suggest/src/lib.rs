@@ -160,16 +160,14 @@ fn number_in(options: &mut Object, key: &str, usual: f32) -> Result<f32> {
 
 /// Visits the words of a text, as a field is searched for them unless an analyzer is given.
 fn each_word(
-    (schema, meter): (&Schema, Meter),
+    schema: &Schema,
     field: FieldId,
     analyzer: Option<Analyzer>,
     text: &str,
     mut each: impl FnMut(Token),
 ) -> Result<()> {
     let field = schema.field(field);
-    match analyzer
-        .or((field.kind == FieldKind::Text).then(|| Analyzer::of_searches(schema, field).at(meter.cluster_version)))
-    {
+    match analyzer.or((field.kind == FieldKind::Text).then(|| Analyzer::of_searches(schema, field))) {
         None => each(Token::whole(&normalized(schema, field, text)?, text)),
         Some(analyzer) => in_proportion_to(WORK_FOR_A_BYTE * text.len(), || {
             analyzer.tokens_within(text, &epochal_model::cost::CostMeter::new(epochal_source::MAX_SEARCH_COST), each)

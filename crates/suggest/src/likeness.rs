@@ -194,14 +194,12 @@ impl<'a> Likeness<'a> {
         words: &mut Words,
     ) -> Result<()> {
         let mut bytes = 0;
-        each_word((&index.schema, self.corpus.meter), field, analyzer, text, |token| {
-            match words.get_mut(token.word) {
-                Some(repeats) => *repeats += 1,
-                None if bytes > MAX_WORDS * WORD_BYTES => {}
-                None => {
-                    bytes += WORD_BYTES + 3 * token.word.len();
-                    words.insert(token.word.into(), 1);
-                }
+        each_word(&index.schema, field, analyzer, text, |token| match words.get_mut(token.word) {
+            Some(repeats) => *repeats += 1,
+            None if bytes > MAX_WORDS * WORD_BYTES => {}
+            None => {
+                bytes += WORD_BYTES + 3 * token.word.len();
+                words.insert(token.word.into(), 1);
             }
         })?;
         self.corpus.meter.spend(bytes)

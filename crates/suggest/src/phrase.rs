@@ -171,7 +171,7 @@ impl<'a> Suggester<'a> {
     fn words(&self, corpus: Corpus, text: &str) -> Result<Vec<Vec<String>>> {
         let mut typed: Vec<Vec<String>> = Vec::new();
         let mut position = None;
-        each_word((&corpus.index.schema, corpus.meter), self.field, self.analyzer, text, |token| {
+        each_word(&corpus.index.schema, self.field, self.analyzer, text, |token| {
             let is_beside = position.replace(token.position) == Some(token.position);
             let has_room = typed.len() < self.token_limit;
             match typed.last_mut().filter(|_| is_beside && token.is_synonym()) {

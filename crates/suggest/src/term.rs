@@ -51,7 +51,7 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, words_
     let analyzer = analyzer_in(schema, &mut options, "analyzer")?;
     let checker = SpellChecker::parse(schema, options, true)?;
     let mut words = Vec::new();
-    each_word((schema, corpus.meter), checker.field, analyzer, text, |token| {
+    each_word(schema, checker.field, analyzer, text, |token| {
         words.extend((words.len() <= *words_left).then(|| (token.word.to_owned(), token.span)));
     })?;
     *words_left = words_left.checked_sub(words.len()).ok_or_else(too_long)?;

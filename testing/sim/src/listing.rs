@@ -21,9 +21,7 @@ const SELL: &str = "if (ctx._source.price < params.n) { ctx.op = 'none' } else {
                     if (params.n == 0) { ctx._source.price = -1; throw new IllegalArgumentException('none') }";
 
 pub(crate) fn search_script(source: &str) -> Arc<SearchScript> {
-    epochal_script::bind(epochal_compat::ClusterVersion::NEWEST, source, "{}".into(), &["doc"], &schema(), WallTime(0))
-        .expect("it compiles")
-        .into()
+    epochal_script::bind(source, "{}".into(), &["doc"], &schema(), WallTime(0)).expect("it compiles").into()
 }
 
 pub(crate) fn schema() -> Schema {

@@ -104,8 +104,7 @@ pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, V
         let mut chosen = BTreeMap::<_, Vec<_>>::new();
         for (alias, index) in reader.aliases() {
             meter.check_time()?;
-            let last =
-                patterns.iter().rfind(|(pattern, part)| pattern.fits(&alias.name) && !alias.is_hidden_from(part));
+            let last = patterns.iter().rfind(|(pattern, _)| pattern.fits(&alias.name));
             if last.is_some_and(|(_, part)| !part.starts_with('-')) {
                 chosen.entry(index).or_default().push(alias);
             }

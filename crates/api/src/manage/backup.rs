@@ -149,7 +149,7 @@ pub(super) fn request_for<'a>(
     aliases: impl Iterator<Item = (&'a Alias, IndexId)>,
     copies: usize,
 ) -> Json {
-    let own = aliases.filter(|&(alias, id)| id == index.id && !Alias::is_of_a_restore(&alias.name));
+    let own = aliases.filter(|&(_, id)| id == index.id);
     let own = Vec::from_iter(own.map(|(alias, _)| alias));
     let mut definition = indexes::description(&own, index, copies, Part::All);
     if let Some(settings) = definition["settings"]["index"].as_object_mut() {

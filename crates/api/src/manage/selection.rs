@@ -130,7 +130,7 @@ impl Selection {
                 .iter()
                 .filter(|index| fits(&index.name) && !(is_wildcard && reader.is_hidden(index)))
                 .map(|index| index.id);
-            let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name) && !alias.is_hidden_from(name));
+            let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name));
             let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
             let mut ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
             // As in OpenSearch, it is enough that a wildcard fits a closed index which it passes over.

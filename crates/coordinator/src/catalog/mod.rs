@@ -34,7 +34,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Each index that is written to costs files and memory in every replica. Three nodes keep up with so many.
 pub(crate) const MAX_INDEXES: usize = 1500;
-const MAX_INDEXES_BEFORE_V6: usize = 10_000;
+/// What the first release allowed.
+const MAX_RESTORED_INDEXES: usize = 10_000;
 
 /// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that
 /// had them can be read, so one copy can resolve names at any readable epoch up to its own.
@@ -53,8 +54,9 @@ pub struct Catalog {
     pub templates: Vec<Arc<IndexTemplate>>,
     /// When they last changed. No client may be shown them before that epoch is confirmed.
     pub templates_changed: Since<7, Epoch>,
-    /// The first epoch of each cluster version from 8 on, ascending.
+    /// The first epoch of each cluster version since this field began, ascending.
     pub(crate) first_epochs: Since<8, Vec<(Epoch, ClusterVersion)>>,
+    /// Empty, since this build joins no cluster that has any.
     pub(crate) conversions: Since<8, BTreeMap<IndexId, Conversion>>,
     /// The latest API keys, by name.
     pub keys: Since<8, Arc<BTreeMap<String, Arc<epochal_model::ApiKey>>>>,
@@ -157,10 +159,10 @@ impl PinInfo {
 }
 
 impl Catalog {
-    /// The cluster version that an epoch was sealed under. Any earlier one counts as version 7.
+    /// The cluster version that an epoch was sealed under. Those before the first that is on record count as the oldest.
     pub fn cluster_version_at(&self, epoch: Epoch) -> ClusterVersion {
         let latest = self.first_epochs.0.iter().rfind(|&&(first, _)| first <= epoch);
-        latest.map_or(ClusterVersion::V7, |&(_, version)| version)
+        latest.map_or(ClusterVersion::FIRST, |&(_, version)| version)
     }
 
     /// Whether some slices of an unfinished export of this index may have gone by `_seq_no`.
@@ -180,8 +182,8 @@ impl Catalog {
     }
 
     /// Refuses one more index, if so many others are about to be made.
-    pub fn check_room_for_index(&self, version: ClusterVersion, other_newcomers: usize) -> Result<(), Error> {
-        let max = if version >= ClusterVersion::V6 { MAX_INDEXES } else { MAX_INDEXES_BEFORE_V6 };
+    pub fn check_room_for_index(&self, limits: Limits, other_newcomers: usize) -> Result<(), Error> {
+        let max = if limits == Limits::Waived { MAX_RESTORED_INDEXES } else { MAX_INDEXES };
         if self.entries.len() + other_newcomers >= max {
             return Err(ErrorKind::IllegalArgument.because(format!(
                 "a cluster holds at most {max} indexes, with those that were deleted in the last seconds or are pinned; \
@@ -214,7 +216,7 @@ impl Catalog {
         self.entry(id).is_some_and(|entry| entry.created > epoch)
     }
 
-    /// Whether a request has changed an index's mapping after an epoch of cluster version 9.
+    /// Whether a request has changed an index's mapping after an epoch.
     pub fn was_remapped_after(&self, id: IndexId, epoch: Epoch) -> bool {
         self.entry(id).is_some_and(|entry| entry.remapped.0 > epoch)
     }

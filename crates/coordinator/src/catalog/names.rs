@@ -2,7 +2,7 @@
 
 use super::{Catalog, Entry};
 use crate::proposal::Intent;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, Pattern, check_alias_name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +45,6 @@ pub(crate) fn is_readable(began: Epoch, ended: Option<Epoch>, horizon: Epoch, pi
 /// How far one request's changes of aliases have come.
 struct Progress<'a> {
     epoch: Epoch,
-    version: ClusterVersion,
     /// For each link, whether it is the latest of an alias that its index had at the start.
     is_old: Vec<bool>,
     hashes: Hashes,
@@ -354,34 +353,25 @@ impl Catalog {
     }
 
     /// Leaves the catalog half changed if it fails.
-    pub(crate) fn change_aliases(
-        &mut self,
-        mut changes: Vec<AliasChange>,
-        epoch: Epoch,
-        version: ClusterVersion,
-    ) -> Result<(), Error> {
-        if version >= ClusterVersion::V7 {
-            self.check_alias_patterns(&changes)?;
-        }
+    pub(crate) fn change_aliases(&mut self, mut changes: Vec<AliasChange>, epoch: Epoch) -> Result<(), Error> {
+        self.check_alias_patterns(&changes)?;
         let is_old = Vec::from_iter(self.links.iter().map(|link| link.removed.is_none()));
-        let mut progress =
-            Progress { epoch, version, is_old, hashes: Hashes::of(&self.links), doomed: BTreeMap::new() };
+        let mut progress = Progress { epoch, is_old, hashes: Hashes::of(&self.links), doomed: BTreeMap::new() };
         let mut idle = Vec::new();
         changes.sort_by_key(|change| !matches!(change, AliasChange::DeleteIndex(_)));
         for change in &changes {
             match change {
                 AliasChange::Add(indexes, alias) => {
                     self.add_alias(indexes, alias, &mut progress)?;
-                    self.check_number_of_aliases(alias, version)?;
+                    self.check_number_of_aliases()?;
                 }
-                AliasChange::DeleteIndex(name) if version >= ClusterVersion::V8 => {
+                AliasChange::DeleteIndex(name) => {
                     let id = self.index_itself(name)?;
                     if self.entry(id).is_some_and(|entry| entry.index.schema.is_read_only()) {
                         return Err(Error::read_only(name));
                     }
                     progress.doomed.insert(id, name);
                 }
-                AliasChange::DeleteIndex(name) => self.delete_index(self.index_itself(name)?, epoch),
                 removal => {
                     let has_acted = self.remove_aliases(removal, &progress)?;
                     idle.extend(removal.removals().next().filter(|_| !has_acted).map(|(_, aliases)| aliases));
@@ -405,29 +395,24 @@ impl Catalog {
 
     /// Tells whether the change had anything to do.
     fn remove_aliases(&mut self, change: &AliasChange, progress: &Progress) -> Result<bool, Error> {
-        let &Progress { epoch, version, ref is_old, ref hashes, .. } = progress;
+        let &Progress { epoch, ref is_old, ref hashes, .. } = progress;
         let must_exist = matches!(change, AliasChange::RemoveExisting(..) | AliasChange::RemoveAllExisting(..));
         let may_be_missing = matches!(change, AliasChange::RemoveIfPresent(..));
-        // Before version 7, every removal went by what the changes before it had left, and had to find something there.
-        let goes_by_the_start = version >= ClusterVersion::V7 && !may_be_missing;
         let were_gone = must_exist.then(|| Vec::from_iter(self.links.iter().map(|link| link.removed.is_some())));
         let mut has_acted = false;
         for (indexes, aliases) in change.removals() {
-            let ids = self.ids_fitting(indexes, version)?;
+            let ids = self.ids_fitting(indexes)?;
             let pattern = Pattern::new(aliases);
             let mut is_one_gone = false;
             let mut found = self.unlink(epoch, &ids, hashes.candidates(aliases), |place, link| {
-                let counts = match goes_by_the_start {
-                    true => is_old[place] && !link.alias.is_hidden_from(aliases),
-                    false => link.removed.is_none(),
-                };
+                let counts = if may_be_missing { link.removed.is_none() } else { is_old[place] };
                 let fits = counts && pattern.fits(&link.alias.name);
                 let is_gone = fits && were_gone.as_ref().is_some_and(|were_gone| were_gone[place]);
                 is_one_gone |= is_gone;
                 fits && !is_gone
             });
-            let lacks_one = found.contains(&false) || is_one_gone && version >= ClusterVersion::V8;
-            if must_exist && lacks_one || version < ClusterVersion::V7 && !found.contains(&true) {
+            let lacks_one = found.contains(&false) || is_one_gone;
+            if must_exist && lacks_one {
                 return Err(missing(aliases));
             }
             if may_be_missing {
@@ -443,15 +428,15 @@ impl Catalog {
         let name = &alias.name;
         let is_of_an_index =
             self.current().any(|index| index.name == *name && !progress.doomed.contains_key(&index.id));
-        Catalog::check_new_alias(name, is_of_an_index, progress.version)?;
-        let ids = self.ids_fitting(indexes, progress.version)?;
+        Catalog::check_new_alias(name, is_of_an_index)?;
+        let ids = self.ids_fitting(indexes)?;
         progress.refuse_doomed(ids.iter())?;
-        let &mut Progress { epoch, version, ref mut is_old, ref mut hashes, .. } = progress;
+        let &mut Progress { epoch, ref mut is_old, ref mut hashes, .. } = progress;
         let (mut had_it, mut first_added) = (BTreeSet::new(), BTreeMap::new());
         self.unlink(epoch, &ids, hashes.candidates(name), |place, link| {
             let is_namesake = link.alias.name == *name;
             had_it.extend((is_namesake && std::mem::take(&mut is_old[place])).then_some(link.index));
-            if is_namesake && link.removed.is_none_or(|removed| removed == epoch) && version >= ClusterVersion::V9 {
+            if is_namesake && link.removed.is_none_or(|removed| removed == epoch) {
                 first_added.insert(link.index, link.first_added.0.unwrap_or(link.added));
             }
             is_namesake
@@ -470,11 +455,11 @@ impl Catalog {
     }
 
     /// Refuses a name that no alias may have.
-    pub(crate) fn check_new_alias(name: &str, is_of_an_index: bool, version: ClusterVersion) -> Result<(), Error> {
+    pub(crate) fn check_new_alias(name: &str, is_of_an_index: bool) -> Result<(), Error> {
         check_alias_name(name)?;
         let reason = if is_of_an_index {
             "an index has that name"
-        } else if version >= ClusterVersion::V8 && Alias::is_of_a_restore(name) {
+        } else if Alias::is_of_a_restore(name) {
             "an earlier release restored and copied by such names; use the epochal command of the cluster's release"
         } else {
             return Ok(());
@@ -496,18 +481,9 @@ impl Catalog {
         Ok(())
     }
 
-    fn check_number_of_aliases(&self, added: &Alias, version: ClusterVersion) -> Result<(), Error> {
-        if version >= ClusterVersion::V8 {
-            let is_full = self.links.len() > MAX_ALIASES && self.aliases_at(LATEST).count() > MAX_ALIASES;
-            return if is_full { Err(Catalog::too_many_aliases()) } else { self.check_room_for_links(0) };
-        }
-        // Version 7 counts removed aliases too, and those that stand for fills by themselves.
-        let is_apart = |alias: &Alias| version >= ClusterVersion::V7 && Alias::is_of_a_restore(&alias.name);
-        let alike = self.links.iter().filter(|link| is_apart(&link.alias) == is_apart(added));
-        if self.links.len() > MAX_ALIASES && alike.count() > MAX_ALIASES {
-            return Err(Catalog::too_many_aliases());
-        }
-        Ok(())
+    fn check_number_of_aliases(&self) -> Result<(), Error> {
+        let is_full = self.links.len() > MAX_ALIASES && self.aliases_at(LATEST).count() > MAX_ALIASES;
+        if is_full { Err(Catalog::too_many_aliases()) } else { self.check_room_for_links(0) }
     }
 
     fn index_itself(&self, name: &str) -> Result<IndexId, Error> {
@@ -523,14 +499,14 @@ impl Catalog {
     }
 
     /// At least one. They ascend, as entries do.
-    fn ids_fitting(&self, pattern: &str, version: ClusterVersion) -> Result<Vec<IndexId>, Error> {
+    fn ids_fitting(&self, pattern: &str) -> Result<Vec<IndexId>, Error> {
         let prepared = Pattern::new(pattern);
         let mut ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
-        if version >= ClusterVersion::V9 && pattern.contains('*') {
+        if pattern.contains('*') {
             let is_closed = |id| self.entry(id).is_some_and(|entry| entry.index.schema.is_closed());
             ids.retain(|&id| !self.hides(id, LATEST) && !is_closed(id));
         }
-        if ids.is_empty() && version >= ClusterVersion::V8 {
+        if ids.is_empty() {
             self.index_itself(pattern)?;
         }
         if ids.is_empty() { Err(Error::no_such_index(pattern)) } else { Ok(ids) }
@@ -573,26 +549,4 @@ pub(crate) fn check_one_writer_each<'a>(aliases: impl Iterator<Item = &'a Alias>
 
 fn missing(aliases: &str) -> Error {
     ErrorKind::AliasMissing.because(format!("aliases [{aliases}] missing"))
-}
-
-#[test]
-fn the_aliases_of_a_restore_are_counted_apart_from_version_7() {
-    let link = |name: String| Link {
-        alias: Alias::new(name, None),
-        index: IndexId(1),
-        added: Epoch(1),
-        removed: None,
-        first_added: Since(None),
-    };
-    let (plain, own) = (link("live".into()), link("~".repeat(43)));
-    let mut catalog = Catalog { links: vec![plain.clone(); MAX_ALIASES], ..Catalog::default() };
-    catalog.links.push(own.clone());
-    let fit = |catalog: &Catalog, version| {
-        [&plain, &own].map(|it| catalog.check_number_of_aliases(&it.alias, version).is_ok())
-    };
-    assert_eq!([fit(&catalog, ClusterVersion::V6), fit(&catalog, ClusterVersion::V7)], [[false; 2], [true; 2]]);
-    catalog.links.push(plain.clone());
-    assert_eq!(fit(&catalog, ClusterVersion::V7), [false, true]);
-    catalog.links.extend(vec![own.clone(); MAX_ALIASES]);
-    assert_eq!(fit(&catalog, ClusterVersion::V7), [false; 2]);
 }

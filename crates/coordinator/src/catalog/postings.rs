@@ -1,9 +1,7 @@
 //! Where an index's postings are, now and at the older epochs that can still be read.
 
 use super::{Catalog, Entry};
-use epochal_model::{
-    Conversion, Epoch, Error, ErrorKind, Grouping, Index, IndexId, Placement, Seq, Split, Term, WordHash,
-};
+use epochal_model::{Epoch, Error, ErrorKind, Grouping, Index, IndexId, Placement, Seq, Split, Term, WordHash};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -23,12 +21,6 @@ impl Catalog {
     pub fn former_places(&self, index: IndexId, epoch: Epoch) -> Option<(Grouping, &[Arc<Split>])> {
         let entry = self.entries.iter().find(|entry| entry.index.id == index)?;
         entry.former_places.iter().find(|it| epoch < it.until).map(|it| (it.groups, &it.splits[..]))
-    }
-
-    /// The indexes that are being converted.
-    pub fn conversions(&self) -> impl Iterator<Item = (&Arc<Index>, Conversion)> {
-        let current = |id| self.entry(id).filter(|entry| entry.deleted.is_none());
-        self.conversions.0.iter().filter_map(move |(&id, &conversion)| Some((&current(id)?.index, conversion)))
     }
 
     /// Whether some index is searched in these groups, at any epoch that can still be read.

@@ -7,7 +7,6 @@
 use super::{Client, PAUSE_FOR_SUCCESSOR};
 use crate::messages::{CallBack, Identify, Process};
 use crate::tuning::client::CALM_RETRY;
-use epochal_compat::ClusterVersion;
 use epochal_model::Member;
 use futures::future::join_all;
 use std::sync::Arc;
@@ -30,7 +29,7 @@ impl Client {
         self.process.lock().is_registered = false;
         loop {
             sleep(PAUSE_FOR_SUCCESSOR).await;
-            let may_ask = self.rpc.cluster_version() >= ClusterVersion::V9 && self.roster().has(member).is_some();
+            let may_ask = self.roster().has(member).is_some();
             if may_ask && self.why_not_at_address(member, true).await.is_none() {
                 return;
             }
@@ -40,7 +39,7 @@ impl Client {
     /// Says so if the address is another process's, or if this one `must_answer` there and does not.
     pub(super) async fn why_not_at_address(&self, member: &Member, must_answer: bool) -> Option<String> {
         let others = Vec::from_iter(self.members.iter().filter(|it| !self.rpc.is_me(&self.rpc.resolve(it))));
-        if others.is_empty() || self.rpc.cluster_version() < ClusterVersion::V9 {
+        if others.is_empty() {
             return None;
         }
         let Member { name, address, .. } = member;

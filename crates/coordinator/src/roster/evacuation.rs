@@ -4,7 +4,6 @@
 //! node. But two of its replicas then share a zone, and so that zone must not be lost as well.
 
 use super::{Membership, Roster};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Layout, Roles};
 use std::collections::BTreeSet;
 
@@ -47,9 +46,7 @@ impl Roster {
 
     fn check_zone(&self, zone: &str) -> Result<(), String> {
         let zones = self.zones();
-        if self.cluster_version < ClusterVersion::V8 {
-            Err("an evacuation needs cluster version 8".into())
-        } else if !zones.contains(&zone) {
+        if !zones.contains(&zone) {
             Err(format!("the data is kept in the zones {zones:?}, and {zone} is not one of them"))
         } else {
             Ok(())

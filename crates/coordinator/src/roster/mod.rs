@@ -227,18 +227,13 @@ impl Roster {
             peer: OnceLock::new(),
         };
         match self.nodes.get_mut(usize::from(node.0)) {
-            Some(old) if old.membership == Membership::Removed && self.cluster_version < ClusterVersion::V7 => {
-                *old = entry
-            }
             Some(old) => {
                 entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
                 entry.replaced.retain(|former| *former != entry.address);
-                if self.cluster_version >= ClusterVersion::V7 {
-                    let mut left = old.moved_from.0.clone();
-                    left.extend((!new).then(|| old.address.clone()));
-                    left.retain(|former| *former != entry.address);
-                    entry.moved_from.0 = left.split_off(left.len().saturating_sub(MAX_MOVES_REMEMBERED));
-                }
+                let mut left = old.moved_from.0.clone();
+                left.extend((!new).then(|| old.address.clone()));
+                left.retain(|former| *former != entry.address);
+                entry.moved_from.0 = left.split_off(left.len().saturating_sub(MAX_MOVES_REMEMBERED));
                 *old = match old.membership {
                     Membership::Removed => entry,
                     membership => Entry { membership, space: old.space.updated(Room::Enough), ..entry },

@@ -17,7 +17,6 @@
 //! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
 
 use super::{Membership, Room, Roster, SpaceReport};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Epoch, Layout, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -221,7 +220,7 @@ impl Roster {
     /// catches up only once every partition has a majority, so it may be waiting for that very move.
     fn make_way(&mut self, zone: usize, partitionings: &[Vec<ReplicaSet>]) -> Option<Move> {
         let can_wait = |it: &Move| matches!(it.set, ReplicaSet::Group(_)) && it.handed_over.is_none();
-        if self.cluster_version < ClusterVersion::V9 || !self.moves.iter().any(can_wait) {
+        if !self.moves.iter().any(can_wait) {
             return None;
         }
         let all = self.moves.clone();

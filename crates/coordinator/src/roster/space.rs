@@ -6,7 +6,6 @@
 
 use super::Roster;
 use crate::majority;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Error, ErrorKind, Layout, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +47,7 @@ impl Roster {
     }
 
     fn is_exhausted(&self, node: NodeId) -> bool {
-        self.space_report(node).room() == Room::Exhausted && self.versions(node).newest >= ClusterVersion::V7
+        self.space_report(node).room() == Room::Exhausted
     }
 
     /// Whether a replica may be moved to a node.

@@ -9,7 +9,6 @@
 
 use crate::catalog::{Catalog, OWN_WEIGHT};
 use crate::{Intent, Target};
-use epochal_compat::ClusterVersion;
 use epochal_model::{AliasChange, IndexId, IndexTemplate};
 use epochal_platform::TokenBucket;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,9 +36,9 @@ const FREE_TARGETS: usize = 16;
 pub(super) struct Burden {
     /// For each lane.
     rests: [TokenBucket<Duration>; 2],
-    /// Of mappings as epochs carry them, at these versions of the catalog and of the cluster.
+    /// Of mappings as epochs carry them, at this version of the catalog.
     weights: BTreeMap<IndexId, usize>,
-    weighed_at: (u64, ClusterVersion),
+    weighed_at: u64,
 }
 
 /// What the next epoch has been given so far.
@@ -58,9 +57,9 @@ struct Lane {
 }
 
 impl Burden {
-    pub fn next_epoch<'a>(&'a mut self, catalog: &'a Catalog, version: ClusterVersion, now: Duration) -> Tally<'a> {
-        if self.weighed_at != (catalog.version, version) {
-            self.weighed_at = (catalog.version, version);
+    pub fn next_epoch<'a>(&'a mut self, catalog: &'a Catalog, now: Duration) -> Tally<'a> {
+        if self.weighed_at != catalog.version {
+            self.weighed_at = catalog.version;
             self.weights.clear();
         }
         let lanes = self.rests.map(|rest| Lane { is_rested: rest.debt_at(now).is_none(), of_changes: 0 });
@@ -98,8 +97,7 @@ impl Tally<'_> {
     }
 
     fn weight_of_mapping(&mut self, index: IndexId) -> usize {
-        let (_, version) = self.burden.weighed_at;
-        let weigh = || self.catalog.entry(index).map_or(0, |entry| entry.index.for_epoch(version).schema.weight());
+        let weigh = || self.catalog.entry(index).map_or(0, |entry| entry.index.for_epoch().schema.weight());
         *self.burden.weights.entry(index).or_insert_with(weigh)
     }
 
@@ -175,7 +173,7 @@ fn a_heavy_epoch_is_followed_by_a_rest_in_which_light_proposals_pass() {
 
     let mut burden = Burden::default();
     let mut admitted = |millis| {
-        let mut tally = burden.next_epoch(&state.catalog, ClusterVersion::NEWEST, Duration::from_millis(millis));
+        let mut tally = burden.next_epoch(&state.catalog, Duration::from_millis(millis));
         proposals.each_ref().map(|intent| tally.admits(intent))
     };
     assert_eq!(admitted(0), [true, true, false, true, true, true]);
@@ -183,9 +181,7 @@ fn a_heavy_epoch_is_followed_by_a_rest_in_which_light_proposals_pass() {
     assert_eq!(admitted(700), [true, true, false, true, true, true]);
 
     let new_field = Intent::Remap(state.catalog.target("middling").unwrap().0, Default::default());
-    let mut admits = |millis, intent| {
-        burden.next_epoch(&state.catalog, ClusterVersion::NEWEST, Duration::from_millis(millis)).admits(intent)
-    };
+    let mut admits = |millis, intent| burden.next_epoch(&state.catalog, Duration::from_millis(millis)).admits(intent);
     let write = write("middling");
     assert_eq!([admits(701, &new_field), admits(702, &write), admits(750, &write)], [true, false, true]);
 }

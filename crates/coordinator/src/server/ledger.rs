@@ -192,10 +192,6 @@ impl StateMachine for Ledger {
         checked.map_err(|reason| io::Error::new(io::ErrorKind::Unsupported, reason))
     }
 
-    fn may_vacate(&self) -> bool {
-        self.state.lock().roster.cluster_version >= epochal_compat::ClusterVersion::V8
-    }
-
     /// A member that took itself for a majority would fork the log, and so could two that had one seat.
     fn objection(
         seat: &Seat,

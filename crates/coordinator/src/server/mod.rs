@@ -26,7 +26,6 @@ mod sealer;
 mod standstill;
 mod stepping_down;
 mod succession;
-mod time_of_day;
 mod version_gate;
 mod watchdog;
 
@@ -361,7 +360,7 @@ impl Coordinator {
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
         let progress = *self.ledger.progress.borrow();
-        let tenures = Since(self.tenures(&state, progress.tenure).filter(|_| progress.remembers_all())?);
+        let tenures = Since(self.tenures(progress.tenure).filter(|_| progress.remembers_all())?);
         let (catalog, omitted) = if state.catalog.version <= asked.catalog {
             Default::default()
         } else if asked.may_omit.0 {
@@ -371,7 +370,6 @@ impl Coordinator {
             (Some(state.catalog.clone()), Since::default())
         };
         // A round that has chosen its epoch asks again if it lacks the catalog, and the watermark may have risen since.
-        let first = if asked.wait_for > Epoch(0) { asked.wait_for } else { progress.watermark };
         Some(Watermark {
             epoch: progress.watermark,
             announced: if asked.notice.0.is_zero() { Since::default() } else { Since(progress.announced) },
@@ -380,7 +378,7 @@ impl Coordinator {
             roster: newer_layout(&state, asked.roster),
             catalog,
             omitted,
-            times_of_day: Since(state.times_of_day(first)),
+            times_of_day: Since::default(),
             expired: Since::default(),
             tenures,
         })

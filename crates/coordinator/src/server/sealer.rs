@@ -8,14 +8,13 @@ use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
 use super::regulars::Regulars;
-use super::time_of_day::TimeOfDay;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
 use crate::{Intent, Proposal, ProposalId, Sender, Verdict};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Standing};
-use epochal_model::{Epoch, LogTime, WallTime, cost::MAX_EPOCH_ALLOWANCE};
+use epochal_model::{Epoch, LogTime, cost::MAX_EPOCH_ALLOWANCE};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
@@ -146,26 +145,21 @@ impl Sealer {
 
             let now = self.host.now();
             let under_way = progress.borrow().epochs_under_way();
-            let version = ledger.state.lock().roster.cluster_version;
             let catalog = ledger.state.lock().catalog.clone();
-            let (waiting, time_of_day) = {
+            let waiting = {
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 self.contests.lock().forget_expired(now);
-                let mut tally = burden.next_epoch(&catalog, version, now);
+                let mut tally = burden.next_epoch(&catalog, now);
                 let mut queue = self.queue.lock();
-                // No tick can join the queue from here on.
-                let clock = WallTime(self.host.wall_clock().as_millis() as i64);
-                let mut time_of_day = TimeOfDay::new(clock);
                 let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
                 let admits = |it: &Proposal| {
                     !held.contains(&it.id)
                         && !must_give_way(it)
                         && !holds.holds_back(it, &catalog, now)
                         && !self.contests.lock().holds_back(it, now)
-                        && time_of_day.admits(&it.intent)
                         && tally.admits(&it.intent)
                 };
-                (take_one_epoch(&mut queue, |first| load.room(first, under_way), admits), time_of_day.time)
+                take_one_epoch(&mut queue, |first| load.room(first, under_way), admits)
             };
             if waiting.is_empty() && !is_due(now) {
                 drop(permit);
@@ -193,13 +187,13 @@ impl Sealer {
             let transit = self.backlog.lock().transit_for_pause(*self.transit.lock(), now);
             let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
             let pause = pause(&load, transit, cluster_size);
-            let is_hasty = version >= ClusterVersion::V8 && load.is_hasty(transit);
+            let is_hasty = load.is_hasty(transit);
             *self.is_hasty.lock() = is_hasty;
             *self.next_seal.lock() = now + pause;
 
             let batches = proposals.len();
-            let time_of_day = Since((version == ClusterVersion::V7).then_some(time_of_day));
-            let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day, expiry: Since(expiry) };
+            let seal =
+                Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day: Since(None), expiry: Since(expiry) };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.
             let committed = consensus.propose(Command::Seal(seal));

@@ -6,8 +6,6 @@
 
 use super::Coordinator;
 use crate::Joined;
-use crate::state::State;
-use epochal_compat::ClusterVersion;
 use epochal_consensus::{Tenure, Tenures};
 
 impl Coordinator {
@@ -21,11 +19,9 @@ impl Coordinator {
     }
 
     /// What goes with a watermark that was reached under this tenure. `None` unless that is still the member's.
-    pub(super) fn tenures(&self, state: &State, own: Tenure) -> Option<Tenures> {
+    pub(super) fn tenures(&self, own: Tenure) -> Option<Tenures> {
         let mut tenures = self.consensus.tenures_while_holding(own)?;
-        if let Some(seat) = self.consensus.seating().excluded()
-            && state.roster.cluster_version >= ClusterVersion::V9
-        {
+        if let Some(seat) = self.consensus.seating().excluded() {
             if seat == self.me {
                 return None;
             }

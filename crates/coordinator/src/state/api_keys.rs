@@ -2,7 +2,7 @@
 
 use super::{KEY_TTL, State};
 use crate::proposal::Outcome;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{ApiKey, Application, Error, ErrorKind, LogTime};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -71,18 +71,9 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    /// In the first epoch of version 9, takes note of the keys that were added before.
-    pub(super) fn upgrade_keys(&mut self) {
-        if !self.catalog.keys.0.is_empty() {
-            self.set_keys(BTreeMap::clone(&self.catalog.keys.0));
-        }
-    }
-
-    fn set_keys(&mut self, mut keys: BTreeMap<String, Arc<ApiKey>>) {
-        if self.roster.cluster_version >= ClusterVersion::V9 {
-            let now = self.time();
-            self.keys.added.0.follow(&mut keys, now);
-        }
+    pub(super) fn set_keys(&mut self, mut keys: BTreeMap<String, Arc<ApiKey>>) {
+        let now = self.time();
+        self.keys.added.0.follow(&mut keys, now);
         self.edit_catalog().keys = Since(Arc::new(keys));
     }
 }

@@ -3,7 +3,6 @@
 use super::State;
 use crate::catalog::{Catalog, LATEST, Limits, Target};
 use crate::proposal::Intent;
-use epochal_compat::ClusterVersion;
 use epochal_model::{AliasChange, Error, ErrorKind, Index, MappingChange, Schema};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +10,7 @@ impl State {
     /// Refuses to change the definition of an index with `blocks.read_only`, unless a restore does that, and the aliases of
     /// one that a restore has yet to reveal.
     pub(super) fn check_bars(&self, intent: &Intent, limits: Limits) -> Result<(), Error> {
-        if self.roster.cluster_version < ClusterVersion::V9 || limits == Limits::Waived {
+        if limits == Limits::Waived {
             return Ok(());
         }
         let catalog = &self.catalog;
@@ -39,7 +38,7 @@ impl State {
             return Ok(());
         }
         let mut new = Catalog::clone(old);
-        new.change_aliases(changes.to_vec(), self.sealed, self.roster.cluster_version)?;
+        new.change_aliases(changes.to_vec(), self.sealed)?;
         let [before, after] = [old, &new].map(|catalog| {
             let of_barred = catalog.aliases_at(LATEST).filter(|(_, id)| barred.contains_key(id));
             BTreeSet::from_iter(of_barred.map(|(alias, id)| (id, alias)))

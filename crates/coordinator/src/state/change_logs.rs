@@ -8,7 +8,7 @@ use super::{Draft, State};
 use crate::catalog::{ChangeLog, Entry};
 use crate::job::JobId;
 use crate::proposal::{Outcome, Share};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Epoch, IndexId, LogTime, Recording, Schema};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -92,8 +92,7 @@ impl State {
                 continue;
             };
             let floor = if *created == self.sealed { Epoch(0) } else { self.sealed };
-            let is_paused =
-                index.schema.wanted_changes().is_none() && self.roster.cluster_version >= ClusterVersion::V9;
+            let is_paused = index.schema.wanted_changes().is_none();
             let resumed = |log: &ChangeLog| if log.is_paused.0 && !is_paused { self.sealed } else { log.resumed.0 };
             let (resumed, is_paused) = (Since(old.get(&index.id).map_or(Epoch(0), resumed)), Since(is_paused));
             let (floor, volumes) = old.remove(&index.id).map_or((floor, VecDeque::new()), |it| (it.floor, it.volumes));

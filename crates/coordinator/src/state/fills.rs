@@ -6,7 +6,6 @@
 use super::State;
 use crate::catalog::{Catalog, Entry, FillSpan, LATEST, Link, MAX_ALIASES, check_one_writer_each, is_readable};
 use crate::proposal::Outcome;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, Epoch, Error, ErrorKind, Fill, FillChange, FillPhase, FillToken, IndexId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -60,7 +59,7 @@ impl State {
         }
         let indexes = BTreeSet::from_iter(self.catalog.current().map(|index| index.name.as_str()).chain([index]));
         for Alias { name, .. } in &fill.aliases {
-            Catalog::check_new_alias(name, indexes.contains(name.as_str()), self.roster.cluster_version)?;
+            Catalog::check_new_alias(name, indexes.contains(name.as_str()))?;
         }
         let reserved = self.catalog.fills_at(LATEST).map(|(fill, _)| fill).chain([fill]).flat_map(|fill| &fill.aliases);
         let all = Vec::from_iter(self.catalog.aliases_at(LATEST).map(|(alias, _)| alias).chain(reserved));
@@ -120,23 +119,6 @@ impl State {
                 _ => span.fill.token = None,
             },
         );
-    }
-
-    /// In the first epoch of version 8, turns the aliases that stood for fills into abandoned fills.
-    pub(super) fn upgrade_fills(&mut self) {
-        let before = self.history.back().map(|sealed| sealed.head.cluster_version.0);
-        if self.roster.cluster_version < ClusterVersion::V8 || before >= Some(ClusterVersion::V8) {
-            return;
-        }
-        self.copy_deadlines.0.clear();
-        for place in 0..self.catalog.links.len() {
-            let &Link { ref alias, index, removed: None, .. } = &self.catalog.links[place] else { continue };
-            let Some(phase) = alias.fill_phase() else { continue };
-            self.edit_catalog().links[place].removed = Some(self.sealed);
-            if phase != FillPhase::Replacing {
-                self.add_fill(index, Fill { token: None, phase, aliases: Vec::new() });
-            }
-        }
     }
 
     pub(super) fn drop_unreadable_fills(&mut self, pinned: &BTreeSet<Epoch>) {

@@ -4,24 +4,15 @@ use super::State;
 use super::scripts::check_size;
 use super::templates::add_template;
 use crate::{Catalog, GlobalState};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Error, FillChange, IndexTemplate};
 
 impl Catalog {
-    /// What it would have once some have replaced their namesakes. Before cluster version 9, they do so one by one.
-    pub fn global_state_with(&self, saved: &GlobalState, version: ClusterVersion) -> Result<GlobalState, Error> {
+    /// What it would have once some have replaced their namesakes.
+    pub fn global_state_with(&self, saved: &GlobalState) -> Result<GlobalState, Error> {
         let (mut templates, mut scripts) = (self.templates.clone(), (*self.scripts.0).clone());
-        if version >= ClusterVersion::V9 {
-            let is_replaced =
-                |old: &IndexTemplate| saved.templates.iter().any(|new| (new.kind, &new.name) == (old.kind, &old.name));
-            templates.retain(|old| !is_replaced(old));
-        } else {
-            let mut largest = scripts.clone();
-            let growing =
-                saved.scripts.iter().filter(|(id, new)| scripts.get(*id).is_none_or(|old| old.len() < new.len()));
-            largest.extend(growing.map(|(id, source)| (id.clone(), source.clone())));
-            check_size(&largest)?;
-        }
+        let is_replaced =
+            |old: &IndexTemplate| saved.templates.iter().any(|new| (new.kind, &new.name) == (old.kind, &old.name));
+        templates.retain(|old| !is_replaced(old));
         saved.templates.iter().try_for_each(|template| add_template(&mut templates, template.clone(), false))?;
         scripts.extend(saved.scripts.clone());
         check_size(&scripts).map(|()| GlobalState { templates, scripts })
@@ -30,7 +21,7 @@ impl Catalog {
 
 impl State {
     pub(super) fn reveal(&mut self, finish: FillChange, saved: &GlobalState) -> Result<(), Error> {
-        let GlobalState { templates, scripts } = self.catalog.global_state_with(saved, self.roster.cluster_version)?;
+        let GlobalState { templates, scripts } = self.catalog.global_state_with(saved)?;
         self.change_fills(finish)?;
         *self.edit_templates() = templates;
         self.set_scripts(scripts);

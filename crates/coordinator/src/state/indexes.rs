@@ -6,7 +6,7 @@
 use super::{Draft, State};
 use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Target, is_readable};
 use crate::proposal::Outcome;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{
     Alias, AliasChange, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
     SettingsChange, Sharding, Term, WordHash,
@@ -33,10 +33,8 @@ impl State {
         self.catalog.check_unreserved(&name, ErrorKind::BadIndexName)?;
         // A backup may be of a cluster that has kept more indexes from its first version. And those of a restore that
         // is begun again count for some seconds after they were deleted.
-        let version = self.roster.cluster_version;
-        let is_restored = version >= ClusterVersion::V7 && limits == Limits::Waived;
-        self.catalog.check_room_for_index(if is_restored { ClusterVersion::FIRST } else { version }, 0)?;
-        self.give_present_rules(&mut schema.fields);
+        self.catalog.check_room_for_index(limits, 0)?;
+        schema.fields.iter_mut().for_each(Field::give_rules_of_new_field);
         self.check_room_to_grow(0, schema.weight(), limits)?;
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
         let index = Arc::new(Index {
@@ -63,7 +61,7 @@ impl State {
             other_rules: Since::default(),
             remapped: Since::default(),
         });
-        catalog.change_aliases(aliases, self.sealed, self.roster.cluster_version)?;
+        catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
         Ok(Outcome::Done)
@@ -77,9 +75,7 @@ impl State {
         let before = Vec::from_iter(self.catalog.entries.iter().map(|entry| entry.index.clone()));
         let outcome = remap(self);
         for (place, old) in before.iter().enumerate() {
-            if self.roster.cluster_version >= ClusterVersion::V9
-                && !Arc::ptr_eq(old, &self.catalog.entries[place].index)
-            {
+            if !Arc::ptr_eq(old, &self.catalog.entries[place].index) {
                 self.edit_catalog().entries[place].remapped = Since(self.sealed);
             }
         }
@@ -98,29 +94,26 @@ impl State {
         };
         let epoch = self.sealed;
         let old = old.clone();
-        let mut schema = old.schema.changed_at(self.roster.cluster_version, change, epoch)?;
-        self.give_present_rules(&mut schema.fields[old.schema.fields.len()..]);
+        let mut schema = old.schema.changed(change, epoch)?;
+        schema.fields[old.schema.fields.len()..].iter_mut().for_each(Field::give_rules_of_new_field);
         if schema == old.schema {
             return Ok(Outcome::Done);
         }
         self.check_room_to_grow(old.schema.weight(), schema.weight(), limits)?;
-        let keeps_rules =
-            self.roster.cluster_version >= ClusterVersion::V7 && FormerRules::are_needed(&old.schema, &schema);
+        let keeps_rules = FormerRules::are_needed(&old.schema, &schema);
         if keeps_rules && limits == Limits::Enforced {
             self.catalog.check_room_for_former()?;
         }
-        let is_at_8 = self.roster.cluster_version >= ClusterVersion::V8;
         // What is under way must begin again for these too.
-        let has_other_rules = is_at_8
-            && (schema.analyzers != old.schema.analyzers || schema.write_block() != old.schema.write_block())
+        let has_other_rules = schema.analyzers != old.schema.analyzers
+            || schema.write_block() != old.schema.write_block()
             || schema.is_closed() != old.schema.is_closed()
-            || self.roster.cluster_version >= ClusterVersion::V9 && schema.leniency() != old.schema.leniency();
+            || schema.leniency() != old.schema.leniency();
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates
-            || !is_at_8 && schema.analyzers != old.schema.analyzers
             || schema.options != old.schema.options
-            || self.roster.cluster_version >= ClusterVersion::V7 && schema.copies_further_than(&old.schema);
+            || schema.copies_further_than(&old.schema);
         let index = Arc::new(Index { schema, ..Index::clone(&old) });
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {
             if keeps_rules {
@@ -133,30 +126,6 @@ impl State {
         // A version's epoch must tell which fields it was indexed with, so the epoch's earlier batches get them too.
         draft.indexes.entry(index.id).and_modify(|written| *written = index);
         Ok(Outcome::Done)
-    }
-
-    /// In the first epoch of version 7, gives that version's rules to the fields that were mapped before.
-    pub(super) fn upgrade_mappings(&mut self) {
-        let before = self.history.back().map(|sealed| sealed.head.cluster_version.0);
-        if self.roster.cluster_version < ClusterVersion::V7 || before >= Some(ClusterVersion::V7) {
-            return;
-        }
-        for place in 0..self.catalog.entries.len() {
-            let Entry { index, deleted: None, .. } = &self.catalog.entries[place] else { continue };
-            if let Some(schema) = index.schema.with_present_rules(self.sealed) {
-                let index = Arc::new(Index { schema, ..Index::clone(index) });
-                self.edit_catalog().entries[place].index = index;
-            }
-        }
-    }
-
-    fn give_present_rules(&self, new: &mut [Field]) {
-        if self.roster.cluster_version >= ClusterVersion::V7 {
-            new.iter_mut().for_each(Field::give_present_rules);
-        }
-        if self.roster.cluster_version >= ClusterVersion::V9 {
-            new.iter_mut().for_each(Field::give_rules_of_version_9);
-        }
     }
 
     fn check_room_to_grow(&self, before: usize, after: usize, limits: Limits) -> Result<(), Error> {
@@ -274,7 +243,7 @@ impl State {
 
     pub(super) fn change_aliases(&mut self, changes: Vec<AliasChange>) -> Result<Outcome, Error> {
         let mut catalog = Catalog::clone(&self.catalog);
-        catalog.change_aliases(changes, self.sealed, self.roster.cluster_version)?;
+        catalog.change_aliases(changes, self.sealed)?;
         self.replace_catalog(catalog);
         let catalog = self.catalog.clone();
         let is_gone = |id| !catalog.current().any(|index| index.id == id);
@@ -315,13 +284,9 @@ impl State {
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {
-            let keeps_links = self.roster.cluster_version >= ClusterVersion::V9;
             // Each edit raises the catalog's version, which members of the last release must count alike.
-            let catalog = self.prune_catalog();
-            catalog.entries.retain(|entry| entry.index.id != *id);
-            // A pin that does not keep the index still needs to know what each alias stood for.
-            catalog.links.retain(|link| keeps_links || link.index != *id);
-            catalog.conversions.0.remove(id);
+            // Its links stay, since a pin that does not keep the index still needs to know what each alias stood for.
+            self.prune_catalog().entries.retain(|entry| entry.index.id != *id);
             self.next_seqs.remove(id);
         }
         dropped

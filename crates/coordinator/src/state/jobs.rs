@@ -9,7 +9,7 @@ use crate::job::{
     Followed, JOB_LEASE, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
 };
 use crate::proposal::{Bookmark, Intent, Outcome};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{AliasChange, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -126,7 +126,7 @@ impl State {
         }
         let is_lost =
             |pin| !self.pin_deadlines.contains_key(&pin) && former.as_ref().and_then(|it| it.pin) != Some(pin);
-        let has_lost_its_pin = bookmark.pin.is_some_and(is_lost) && self.roster.cluster_version >= ClusterVersion::V9;
+        let has_lost_its_pin = bookmark.pin.is_some_and(is_lost);
         let new = match new.filter(|_| id.is_none()) {
             // It can still begin again, as long as no client has been told of it.
             Some(NewJob { must_be_recorded: true, .. }) if has_lost_its_pin => {
@@ -202,7 +202,7 @@ impl State {
     /// The epoch after which a continuous backup may have yet to save changes. From cluster version 9.
     pub(super) fn saved_by_backups(&self) -> Option<Epoch> {
         let backups = self.jobs.0.running.values().filter(|job| matches!(job.follows, Some(Followed::All)));
-        backups.map(|job| job.released.0).min().filter(|_| self.roster.cluster_version >= ClusterVersion::V9)
+        backups.map(|job| job.released.0).min()
     }
 
     pub(super) fn followers(&self, index: IndexId) -> impl Iterator<Item = JobId> {
@@ -223,10 +223,9 @@ impl State {
         self.jobs.0.running.values().filter(follows)
     }
 
-    /// The destination of each live reindex, by its source. They have no rules of their own before cluster version 9.
+    /// The destination of each live reindex, by its source.
     pub(super) fn mirrors(&self) -> BTreeMap<IndexId, IndexId> {
-        let jobs = self.jobs.0.running.values().filter(|_| self.roster.cluster_version >= ClusterVersion::V9);
-        jobs.filter_map(Job::copies).collect()
+        self.jobs.0.running.values().filter_map(Job::copies).collect()
     }
 
     /// A write by a query keeps to the index that it has read, so a switch would leave it half done.
@@ -265,9 +264,7 @@ impl State {
                 self.check_writers(switch.source)?;
                 self.switch(switch, draft)?;
                 // The destination takes clients' writes from now on, however long the job takes to end.
-                if self.roster.cluster_version >= ClusterVersion::V9 {
-                    self.jobs.0.running.entry(id).and_modify(|job| job.follows = None);
-                }
+                self.jobs.0.running.entry(id).and_modify(|job| job.follows = None);
                 Ok(())
             }
             JobEffect::WriteTo(indexes) => {
@@ -283,9 +280,7 @@ impl State {
             }
             JobEffect::Reveal(finish, saved) => self.reveal(finish, &saved),
             JobEffect::Release(through) => {
-                if self.roster.cluster_version >= ClusterVersion::V9 {
-                    self.jobs.0.running.entry(id).and_modify(|job| job.released = Since(through));
-                }
+                self.jobs.0.running.entry(id).and_modify(|job| job.released = Since(through));
                 self.release_changes(id, through);
                 Ok(())
             }

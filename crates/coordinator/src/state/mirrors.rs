@@ -7,7 +7,6 @@
 use super::{Draft, State};
 use crate::catalog::{Catalog, LATEST, Limits};
 use crate::proposal::Outcome;
-use epochal_compat::ClusterVersion;
 use epochal_model::{
     AliasChange, Epoch, Error, ErrorKind, Field, FieldKind, Index, IndexId, MappingChange, Schema, SettingsChange,
 };
@@ -63,7 +62,7 @@ impl State {
         let mirrors = BTreeSet::from_iter(self.mirrors().into_values());
         if !mirrors.is_empty() {
             let mut changed = Catalog::clone(&self.catalog);
-            changed.change_aliases(changes.clone(), self.sealed, self.roster.cluster_version)?;
+            changed.change_aliases(changes.clone(), self.sealed)?;
             let [old, new] = [&*self.catalog, &changed].map(|catalog| {
                 let of_mirrors = catalog.aliases_at(LATEST).filter(|(_, index)| mirrors.contains(index));
                 BTreeSet::from_iter(of_mirrors.map(|(alias, index)| (index, &alias.name)))
@@ -80,9 +79,6 @@ impl State {
 
     /// Gives a mirror what it still lacks at its switch: the write blocks of its source, and this epoch's fields.
     pub(super) fn hand_over(&mut self, source: IndexId, mirror: IndexId, draft: &mut Draft) -> Result<(), Error> {
-        if self.roster.cluster_version < ClusterVersion::V9 {
-            return Ok(());
-        }
         self.carry_new_fields(draft);
         // Writes that were refused for the mirror's sake must not follow the switch in its epoch.
         self.outdate_targets([source, mirror]);

@@ -6,8 +6,6 @@
 mod api_keys;
 mod bars;
 mod change_logs;
-mod conversions;
-mod copies;
 mod fills;
 mod global_state;
 mod growth;
@@ -34,7 +32,7 @@ use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use bytes::Bytes;
 use change_logs::Volumes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_events::{Event, emit};
 use epochal_model::{
     AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
@@ -66,7 +64,7 @@ pub(crate) struct Seal {
     pub elapsed: Duration,
     pub horizon: Epoch,
     pub proposals: Vec<Proposal>,
-    /// By the leader's wall clock, or by that of a gateway which asked for a tick. Only at version 7.
+    /// No longer used.
     pub time_of_day: Since<7, Option<WallTime>>,
     /// A majority of the members have confirmed that the pins whose deadline is before this may expire.
     pub expiry: Since<7, LogTime>,
@@ -96,11 +94,11 @@ pub(crate) struct State {
     repartitioning: Option<Repartitioning>,
     /// By idempotency key, where the application is unknown.
     receipts: Since<7, BTreeMap<u128, KeyReceipt>>,
-    /// Of the epochs of version 7 from the horizon on, for gateways of the last release.
+    /// No longer used.
     times_of_day: Since<7, BTreeMap<Epoch, WallTime>>,
     /// Only gateways read them. They are too large for the catalog, which every gateway gets at each change.
     attachments: Since<7, BTreeMap<Pin, Arc<str>>>,
-    /// By alias. See [`copies`].
+    /// No longer used.
     copy_deadlines: Since<7, BTreeMap<String, LogTime>>,
     /// The other receipts.
     receipts_of_applications: Since<8, BTreeMap<Application, BTreeMap<u128, KeyReceipt>>>,
@@ -174,11 +172,6 @@ impl State {
         }
     }
 
-    /// Those of the sealed epochs from `first` on, as far as they are kept.
-    pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, WallTime)> {
-        self.times_of_day.0.range(first..).map(|(&epoch, &time)| (epoch, time)).collect()
-    }
-
     /// Begins a node's next incarnation, and adds the node to the roster if it is new.
     pub fn register(&mut self, registration: Registration) -> Admission {
         let Registration { member, seat, new, replaces, founding, versions, .. } = registration.clone();
@@ -232,20 +225,15 @@ impl State {
     }
 
     /// Seals the next epoch, and gives a verdict on each proposal.
-    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, time_of_day, expiry }: Seal) -> Vec<Verdict> {
+    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, expiry, .. }: Seal) -> Vec<Verdict> {
         let fingerprints = Since(self.next_fingerprints(elapsed, &proposals));
         // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
-        if let Some(time) = time_of_day.0 {
-            self.times_of_day.0.insert(self.sealed, time);
-        }
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
         let unrevised = self.catalog_to_revise();
-        self.upgrade_mappings();
-        self.upgrade_fills();
 
         // Renewals come first, so that a pin which was renewed in time does not expire.
         self.apply_renewals();
@@ -253,7 +241,6 @@ impl State {
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
         self.close_expired_pins(expiry.0);
-        self.expire_copies();
         self.expire_fills();
         if self.roster.may_release(self.horizon) {
             Arc::make_mut(&mut self.roster).release(self.horizon);
@@ -268,7 +255,7 @@ impl State {
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
 
         let mut dropped = self.expire_volumes();
-        if self.catalog.version != catalog_before && self.roster.cluster_version >= ClusterVersion::V8 {
+        if self.catalog.version != catalog_before {
             self.carry_new_fields(&mut draft);
             dropped.extend(self.follow_indexes());
         }
@@ -283,7 +270,7 @@ impl State {
         self.drop_unreadable_places(&pinned);
         self.drop_unreadable_rules(&pinned);
         self.drop_unreadable_scripts(&pinned);
-        let is_told = |index| self.roster.cluster_version >= ClusterVersion::V7 && draft.indexes.contains_key(&index);
+        let is_told = |index| draft.indexes.contains_key(&index);
         let being_filled = Since(self.catalog.being_filled(is_told));
         self.note_cluster_version();
         let head = EpochHead {
@@ -304,9 +291,8 @@ impl State {
         let allotments = self.allot(draft.shares);
         let partitions = self.partitions();
         let transfer = self.transfer(&allotments);
-        let indexes = draft.indexes.values().map(|index| index.for_epoch(self.roster.cluster_version)).collect();
-        let names_cluster = self.roster.cluster_version >= ClusterVersion::V7;
-        let cluster = Since(self.founding.filter(|_| names_cluster).map(|founding| founding.cluster));
+        let indexes = draft.indexes.values().map(|index| index.for_epoch()).collect();
+        let cluster = Since(self.founding.map(|founding| founding.cluster));
         let sealed =
             Sealed { fingerprints, cluster, head, batches: draft.batches, indexes, allotments, partitions, transfer };
         self.history.push_back(Arc::new(sealed));
@@ -316,31 +302,24 @@ impl State {
         verdicts
     }
 
-    fn time_of_day(&self) -> Option<WallTime> {
-        self.times_of_day.0.get(&self.sealed).copied()
-    }
-
     /// Tells readers from which epoch on a new version's rules hold.
     fn note_cluster_version(&mut self) {
         let (epoch, version) = (self.sealed, self.roster.cluster_version);
-        let previous = self.catalog.cluster_version_at(epoch);
-        if previous < version {
+        let previous = self.catalog.first_epochs.0.last().map(|&(_, version)| version);
+        if previous < Some(version) {
             self.edit_catalog().first_epochs.0.push((epoch, version));
-            if version == ClusterVersion::V9 {
-                self.upgrade_keys();
-            }
-            // An upgrade may pass over a version.
-            if previous < ClusterVersion::V8 && version >= ClusterVersion::V8 {
-                self.begin_conversions();
+        }
+        if previous.is_none() {
+            // Members of the last release edit the catalog so in a cluster's first epoch, and all must count its versions alike.
+            let keys = self.edit_catalog().keys.0.clone();
+            if !keys.is_empty() {
+                self.set_keys(BTreeMap::clone(&keys));
             }
         }
     }
 
     /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.
     fn next_fingerprints(&self, elapsed: Duration, proposals: &[Proposal]) -> Fingerprints {
-        if self.roster.cluster_version < ClusterVersion::V7 {
-            return Fingerprints::default();
-        }
         let previous = self.fingerprint(self.sealed);
         let ids = Vec::from_iter(proposals.iter().map(|proposal| proposal.id));
         Fingerprints { previous, own: Some(xxh3_64(&epochal_compat::encode(&(previous, elapsed, ids)))) }
@@ -359,7 +338,7 @@ impl State {
             emit(Event::Resubmitted);
             return Verdict::Decided(decision.clone());
         }
-        let limits = if self.roster.cluster_version >= ClusterVersion::V7 { limits.0 } else { Limits::Waived };
+        let limits = limits.0;
         let excess = needed_by.0.as_ref().and_then(|key| self.catalog.check_share(key, &intent).err());
         let intent = excess.map_or(intent, Intent::Refuse);
         let outcome = match (intent, key.0.map(|key| *key)) {
@@ -387,8 +366,7 @@ impl State {
             Intent::Write(_) => unreachable!("a batch is judged by itself"),
             Intent::ChangeSettings(indexes, change) => self.change_mirrored_settings(&indexes, &change, limits, draft),
             Intent::Refuse(error) => Err(error),
-            Intent::Nothing => Ok(Outcome::Done),
-            Intent::Tick(_) => Ok(Outcome::Ticked(self.time_of_day())),
+            Intent::Nothing | Intent::Tick(_) | Intent::AdvanceConversion(..) => Ok(Outcome::Done),
             Intent::Bookmark(bookmark) => Ok(Outcome::Bookmarked(bookmark)),
             Intent::KeepStep(step) => Ok(Outcome::Bookmarked(step.bookmark)),
             Intent::DropVolumes(tables, Since(false)) => Ok(self.give_up_volumes(&tables)),
@@ -421,12 +399,9 @@ impl State {
             Intent::Regroup { after, count } => self.regroup(after, count),
             Intent::SwitchGroups(index, to) => self.switch_groups(index, to),
             Intent::Repartition { after, count } => self.repartition(after, count),
-            Intent::AdvanceConversion(index, done) => Ok(self.advance_conversion(index, done)),
             Intent::AdvanceTransfer(stride) => Ok(self.advance_transfer(stride)),
             Intent::OpenPin { index, keep_alive, token } => {
-                // A read that is slow enough to need a pin may outlast its epoch's place among the times of day.
-                let opened = self.time_of_day().filter(|_| index.is_none());
-                self.open_pin(index.as_deref(), false, keep_alive, token, opened, None)
+                self.open_pin(index.as_deref(), false, keep_alive, token, None, None)
             }
             Intent::OpenPointInTime { index, keep_alive, token, now, others, holder } => {
                 let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), holder.0)?;
@@ -457,13 +432,10 @@ impl State {
         while self.footprints.0.front().is_some_and(|&(epoch, _)| epoch <= self.horizon) {
             self.footprints.0.pop_front();
         }
-        while self.times_of_day.0.first_key_value().is_some_and(|(&epoch, _)| epoch < self.horizon) {
-            self.times_of_day.0.pop_first();
-        }
         while self.decisions.first_key_value().is_some_and(|((deadline, _), _)| *deadline < now) {
             self.decisions.pop_first();
         }
-        self.keys.forget_expired(now, self.roster.cluster_version);
+        self.keys.forget_expired(now);
     }
 
     fn edit_catalog(&mut self) -> &mut Catalog {

@@ -3,7 +3,7 @@
 use super::State;
 use crate::catalog::{Pin, PinInfo, is_fair};
 use crate::proposal::Outcome;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Application, Epoch, Error, ErrorKind, IndexId, LogTime, WallTime};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -11,12 +11,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 pub(super) const MAX_PINS: usize = 300;
 /// So many of the clients' are for the default application alone.
 const RESERVED_PINS: usize = 20;
-/// From version 9, a client's pin lasts no longer until it is first renewed, since its id may never have reached anybody.
+/// A client's pin lasts no longer until it is first renewed, since its id may never have reached anybody.
 pub const UNCLAIMED_PIN_LIFE: Duration = Duration::from_secs(30);
 /// Of the attachments of all pins.
 pub(super) const MAX_ATTACHED_BYTES: usize = 16 << 20;
-/// Stores once compared epochs by their low 32 bits, and the rule outlived that.
-pub(super) const MAX_EPOCHS_PINNED_BEFORE_V7: u64 = 1 << 30;
 /// How long new pins are refused after a replica has asked for that.
 pub const PIN_REFUSAL: Duration = Duration::from_secs(10);
 /// A pin outlives its keep-alive by this, so that one renewal stands for the uses that follow soon after.
@@ -50,8 +48,7 @@ impl State {
             return Err(ErrorKind::Overloaded.because(reason));
         }
         let pin = Pin { epoch: self.sealed, token };
-        let must_be_claimed = is_clients && self.roster.cluster_version >= ClusterVersion::V9;
-        let life = if must_be_claimed { keep_alive.min(UNCLAIMED_PIN_LIFE) } else { keep_alive };
+        let life = if is_clients { keep_alive.min(UNCLAIMED_PIN_LIFE) } else { keep_alive };
         self.pin_deadlines.insert(pin, self.time() + life + PIN_GRACE);
         let info = PinInfo {
             pin,
@@ -153,15 +150,8 @@ impl State {
         open
     }
 
-    /// Before version 7 no member holds renewals, so nothing needs to be `confirmed`.
     pub(super) fn close_expired_pins(&mut self, confirmed: LogTime) {
-        let (expiry, most) = if self.roster.cluster_version >= ClusterVersion::V7 {
-            (confirmed, u64::MAX)
-        } else {
-            (self.time(), MAX_EPOCHS_PINNED_BEFORE_V7)
-        };
-        let is_over = |pin: &Pin, deadline| deadline < expiry || self.sealed.0 - pin.epoch.0 > most;
-        let expired = self.pin_deadlines.iter().filter(|(pin, deadline)| is_over(pin, **deadline)).map(|(&pin, _)| pin);
+        let expired = self.pin_deadlines.iter().filter(|&(_, &deadline)| deadline < confirmed).map(|(&pin, _)| pin);
         for pin in expired.collect::<Vec<_>>() {
             self.close_pin(pin);
         }

@@ -8,7 +8,7 @@ use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
 use crate::catalog::{Limits, Pin};
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -213,9 +213,7 @@ impl State {
             Some(receipt) => {
                 let outcome = receipt.outcome.clone();
                 // This copy may be the first to act on what an earlier one has chosen.
-                if receipt.bookmark().is_some_and(|it| it.step == 0)
-                    && self.roster.cluster_version >= ClusterVersion::V9
-                {
+                if receipt.bookmark().is_some_and(|it| it.step == 0) {
                     self.prolong_receipt(key);
                 }
                 return outcome.map(|it| it.map_or(Outcome::Done, Outcome::Bookmarked));

@@ -3,7 +3,6 @@
 use super::State;
 use crate::catalog::{Catalog, Entry};
 use crate::revision::{FormerIndex, RecentHistory, Revision};
-use epochal_compat::ClusterVersion;
 use epochal_model::{Epoch, Index, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -54,7 +53,7 @@ impl State {
 
     /// Adds the epoch that is being sealed.
     pub(super) fn record_revision(&mut self, before: Option<Arc<Catalog>>) {
-        if self.roster.cluster_version < ClusterVersion::V9 || !self.has_follower_of_all() {
+        if !self.has_follower_of_all() {
             self.revisions.0 = None;
             return;
         }

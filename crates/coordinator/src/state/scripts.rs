@@ -3,7 +3,7 @@
 use super::State;
 use crate::catalog::{Catalog, FormerScript, is_readable};
 use crate::proposal::Outcome;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Epoch, Error, ErrorKind, StoredScripts};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -30,10 +30,6 @@ impl State {
         source: Option<Arc<str>>,
         must_be_new: bool,
     ) -> Result<Outcome, Error> {
-        let refuse = |reason: &str| Err(ErrorKind::IllegalArgument.because(reason));
-        if self.roster.cluster_version < ClusterVersion::V8 {
-            return refuse("a [script] needs cluster version 8; finish the upgrade first");
-        }
         if let Some(source) = source.as_deref().filter(|_| must_be_new) {
             self.catalog.check_replaces_no_script(&id, source)?;
         }
@@ -43,7 +39,7 @@ impl State {
             None => scripts.remove(&id),
         };
         check_size(&scripts)?;
-        if self.roster.cluster_version >= ClusterVersion::V9 && replaced.as_ref() != scripts.get(&id) {
+        if replaced.as_ref() != scripts.get(&id) {
             self.check_room_for_former_scripts()?;
         }
         self.set_scripts(scripts);
@@ -51,10 +47,8 @@ impl State {
     }
 
     pub(super) fn set_scripts(&mut self, scripts: StoredScripts) {
-        if self.roster.cluster_version >= ClusterVersion::V9 {
-            let old = self.catalog.scripts.0.clone();
-            super::revisions::replaced(&old, &scripts).for_each(|(id, source)| self.keep_script(id, source));
-        }
+        let old = self.catalog.scripts.0.clone();
+        super::revisions::replaced(&old, &scripts).for_each(|(id, source)| self.keep_script(id, source));
         let sealed = self.sealed;
         let catalog = self.edit_catalog();
         (catalog.scripts, catalog.scripts_changed) = (Since(scripts.into()), Since(sealed));

@@ -3,7 +3,6 @@
 use super::{Draft, State};
 use crate::catalog::{LATEST, Limits, Switched};
 use crate::job::Switch;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Alias, AliasChange, Error, ErrorKind, IndexId, Schema, SettingsChange};
 
 impl State {
@@ -35,7 +34,7 @@ impl State {
         let block = SettingsChange { settings, ..SettingsChange::default() };
         let outcome = self.hand_over(source, destination, draft);
         let outcome = outcome.and_then(|()| self.change_settings(&[source], &block, Limits::Waived, draft));
-        if deletes_source && self.roster.cluster_version >= ClusterVersion::V9 {
+        if deletes_source {
             self.let_pins_of_tasks_outlive(source);
         }
         let outcome = outcome.and_then(|_| self.change_aliases(changes));
@@ -43,10 +42,8 @@ impl State {
             (self.catalog, draft.indexes) = (catalog, written);
         } else {
             self.pass_seqs_of(source, destination);
-            if self.roster.cluster_version >= ClusterVersion::V9 {
-                let epoch = self.sealed;
-                self.edit_catalog().note_switch(Switched { epoch, source, destination });
-            }
+            let epoch = self.sealed;
+            self.edit_catalog().note_switch(Switched { epoch, source, destination });
         }
         outcome.map(drop)
     }

@@ -3,7 +3,7 @@
 use super::State;
 use crate::Limits;
 use crate::proposal::Outcome;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Error, ErrorKind, IndexTemplate, TemplateKind};
 use std::sync::Arc;
 
@@ -29,8 +29,7 @@ impl State {
     }
 
     pub(super) fn edit_templates(&mut self) -> &mut Vec<Arc<IndexTemplate>> {
-        let changed =
-            if self.roster.cluster_version >= ClusterVersion::V7 { Since(self.sealed) } else { Since::default() };
+        let changed = Since(self.sealed);
         let catalog = self.edit_catalog();
         catalog.templates_changed = changed;
         &mut catalog.templates

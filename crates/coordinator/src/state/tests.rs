@@ -1,7 +1,6 @@
 mod idempotency;
 
-use super::copies::COPY_LEASE;
-use super::pins::{MAX_EPOCHS_PINNED_BEFORE_V7, MAX_PINS};
+use super::pins::MAX_PINS;
 use super::*;
 use crate::Target;
 use crate::server::quorum::QuorumTracker;
@@ -103,30 +102,6 @@ fn trap_3_reports_of_an_earlier_incarnation_do_not_count() {
     assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(7)));
     state.register(registration(0, 1));
     assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(2)));
-}
-
-#[test]
-fn the_alias_of_a_copy_into_an_index_in_use_lasts_only_while_it_writes() {
-    let mut state = cluster();
-    Arc::make_mut(&mut state.roster).set_cluster_version(ClusterVersion::V7);
-    let name = "~".repeat(42) + "$";
-    let add = AliasChange::Add("things".into(), Alias::new(name.clone(), None));
-    let began = decide(&mut state, 1, Intent::ChangeAliases(vec![add])).epoch;
-    let write = |state: &mut State, number, name: &str| {
-        let targets = vec![Target { name: name.into(), index: INDEX, rules: 0, routing: Default::default() }];
-        let outcome = decide(state, number, Intent::Write(Batch { targets, ..batch() })).outcome;
-        let being_filled = state.history.back().unwrap().head.being_filled.0.get(&INDEX).map(|it| it.replaces_before);
-        (matches!(outcome, Ok(Outcome::Written(_))), being_filled)
-    };
-    for number in 2..5 {
-        pass(&mut state, COPY_LEASE * 2 / 3);
-        assert_eq!(write(&mut state, number, &name), (true, Some(Some(began))));
-    }
-    pass(&mut state, COPY_LEASE * 2 / 3);
-    assert_eq!(write(&mut state, 5, "things"), (true, Some(Some(began))));
-    pass(&mut state, COPY_LEASE * 2 / 3);
-    assert_eq!([write(&mut state, 6, "things"), write(&mut state, 7, &name)], [(true, None), (false, None)]);
-    assert!(state.copy_deadlines.0.is_empty());
 }
 
 #[test]
@@ -252,14 +227,11 @@ fn a_slow_read_gets_its_pin_however_many_clients_hold() {
 }
 
 #[test]
-fn no_number_of_epochs_ends_a_pin_from_version_7_on() {
-    for (version, ended) in [(ClusterVersion::V6, 1), (ClusterVersion::V7, 0)] {
-        let mut state = cluster();
-        Arc::make_mut(&mut state.roster).set_cluster_version(version);
-        decide(&mut state, 1, opening(Some("things"), Duration::from_secs(60))).outcome.unwrap();
-        state.sealed.0 += MAX_EPOCHS_PINNED_BEFORE_V7;
-        assert_eq!(pass(&mut state, Duration::ZERO).unpinned.len(), ended);
-    }
+fn no_number_of_epochs_ends_a_pin() {
+    let mut state = cluster();
+    decide(&mut state, 1, opening(Some("things"), Duration::from_secs(60))).outcome.unwrap();
+    state.sealed.0 += 1 << 30;
+    assert_eq!(pass(&mut state, Duration::ZERO).unpinned, []);
 }
 
 fn point(state: &mut State, number: u64, index: &str) {
@@ -373,15 +345,13 @@ fn the_cluster_version_rises_only_when_every_node_supports_the_next_and_then_non
 }
 
 #[test]
-fn the_lower_limit_on_indexes_holds_from_version_6_on() {
+fn only_a_restore_passes_the_limit_on_indexes() {
     let mut state = cluster();
-    let mut create = |version, number: usize| {
-        Arc::make_mut(&mut state.roster).cluster_version = version;
-        let intent = Intent::CreateIndex(number.to_string(), Sharding::default(), Schema::default(), Vec::new());
-        decide(&mut state, number as u64, intent).outcome.is_ok()
+    let mut create = |limits, number: usize| {
+        state.create_index(number.to_string(), Sharding::default(), Schema::default(), Vec::new(), limits).is_ok()
     };
-    assert!((1..crate::catalog::MAX_INDEXES).all(|number| create(ClusterVersion::V6, number)));
-    assert!(!create(ClusterVersion::V6, 5000) && create(ClusterVersion::FIRST, 5001));
+    assert!((1..crate::catalog::MAX_INDEXES).all(|number| create(Limits::Enforced, number)));
+    assert!(!create(Limits::Enforced, 5000) && create(Limits::Waived, 5001));
 }
 
 pub fn remap(state: &mut State, change: MappingChange) -> Decision {
@@ -438,7 +408,7 @@ fn former_rules_are_kept_for_just_the_epochs_that_can_be_read() {
 }
 
 #[test]
-fn epochs_carry_no_synonyms_from_version_7_on() {
+fn epochs_carry_no_synonyms() {
     let mut state = cluster();
     let rules = (0..1000).map(|word| (vec![word.to_string()], [vec!["any".to_owned()]].into())).collect();
     let filters = vec![WordFilter::Synonyms(rules)];
@@ -449,15 +419,10 @@ fn epochs_carry_no_synonyms_from_version_7_on() {
     remap(&mut state, MappingChange { analyzers, ..MappingChange::default() });
     let (target, index) = state.catalog.target("things").unwrap();
     let whole = index.schema.weight();
-    let mut carried = |version: ClusterVersion| {
-        Arc::make_mut(&mut state.roster).cluster_version = version;
-        decide(&mut state, version.0.into(), Intent::Write(Batch { targets: vec![target.clone()], ..batch() }));
-        let schema = &state.history.back().unwrap().indexes[0].schema;
-        assert_eq!(schema.analyzers.definition, "as given");
-        schema.weight()
-    };
-    assert_eq!(carried(ClusterVersion::V6), whole);
-    assert!(carried(ClusterVersion::V7) < whole / 100);
+    decide(&mut state, 7, Intent::Write(Batch { targets: vec![target], ..batch() }));
+    let carried = &state.history.back().unwrap().indexes[0].schema;
+    assert_eq!(carried.analyzers.definition, "as given");
+    assert!(carried.weight() < whole / 100);
 }
 
 #[test]
@@ -532,14 +497,11 @@ fn what_was_replaced_is_bounded_while_it_can_be_read() {
 }
 
 #[test]
-fn the_limit_on_weight_holds_from_version_7_on_and_only_against_growth() {
+fn the_limit_on_weight_holds_only_against_growth() {
     let mut state = cluster();
     let heavy = |bytes| MappingChange { meta: Some("x".repeat(bytes)), ..MappingChange::default() };
-    Arc::make_mut(&mut state.roster).cluster_version = ClusterVersion::V6;
-    remap(&mut state, heavy(14 << 20)).outcome.unwrap();
-    assert!(state.catalog.entries[0].former_rules.0.is_empty());
-
-    Arc::make_mut(&mut state.roster).cluster_version = ClusterVersion::V7;
+    let (target, _) = state.catalog.target("things").unwrap();
+    state.remap(&target, heavy(14 << 20), Limits::Waived, &mut Draft::default()).unwrap();
     assert_eq!(remap(&mut state, heavy(15 << 20)).outcome.unwrap_err().kind, ErrorKind::IllegalArgument);
     remap(&mut state, heavy(13 << 20)).outcome.unwrap();
     let fields = Vec::from_iter((0..50).map(|field| Field::new(&format!("attribute_{field}"), FieldKind::Long)));

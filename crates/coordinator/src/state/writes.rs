@@ -2,7 +2,6 @@
 
 use super::{Draft, State};
 use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
-use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_model::{ApiKey, Error, Seq};
 use std::collections::BTreeSet;
@@ -19,7 +18,7 @@ impl State {
         if !self.is_up_to_date(id, &batch)? {
             return Ok(Ok(Outcome::Outdated));
         }
-        let footprint = (self.roster.cluster_version >= ClusterVersion::V9).then(|| batch.footprint().into_owned());
+        let footprint = batch.footprint().into_owned();
         let is_applied = || batch.withdrawn.is_empty() && batch.keys.iter().all(|&(_, key)| self.may_claim_key(key));
         // Each request was rehearsed on what the earlier ones make, and any of them may be the one that brings a field.
         if batch.growth.0.is_some() && batch.requests > 1 && !is_applied() {
@@ -31,7 +30,6 @@ impl State {
                 outcome => return Ok(outcome),
             }
         }
-        self.renew_copies(&batch.targets);
         let written = batch.targets.iter().filter_map(|target| self.catalog.entry(target.index));
         draft.indexes.extend(written.map(|entry| (entry.index.id, entry.index.clone())));
 
@@ -43,7 +41,7 @@ impl State {
         let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);
-        self.footprints.0.extend(footprint.map(|footprint| (self.sealed, footprint)));
+        self.footprints.0.push_back((self.sealed, footprint));
         Ok(Ok(Outcome::Written(repeats)))
     }
 
@@ -71,12 +69,6 @@ impl State {
         if has_lost_grounds || !batch.targets.iter().all(|target| self.catalog.holds(target)) {
             tracing::debug!(?id, "a batch is turned away, as its targets have changed");
             emit(Event::TargetsChanged);
-            return Ok(false);
-        }
-        // A key of version 6 would miss the second try by which another gateway has had its request applied.
-        if self.roster.cluster_version >= ClusterVersion::V7 && batch.keys.iter().any(|(_, key)| key.owner.0.is_none())
-        {
-            tracing::debug!(?id, "a batch is turned away, as its gateway had not heard of the upgrade");
             return Ok(false);
         }
         Ok(true)

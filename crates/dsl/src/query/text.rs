@@ -67,13 +67,13 @@ impl Wanted {
 impl<'a> Compiler<'a> {
     pub(super) fn analyzer_for(&self, field: FieldId, wanted: &Wanted) -> Result<Analyzer<'a>> {
         match &wanted.analyzer {
-            None => Ok(Analyzer::of_searches(self.schema, self.schema.field(field)).at(self.meter.cluster_version)),
+            None => Ok(Analyzer::of_searches(self.schema, self.schema.field(field))),
             Some(name) => self.analyzer_named(name),
         }
     }
 
     fn analyzer_named(&self, name: &str) -> Result<Analyzer<'a>> {
-        let analyzer = Analyzer::named(self.schema, name).map(|it| it.at(self.meter.cluster_version));
+        let analyzer = Analyzer::named(self.schema, name);
         analyzer.ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))
     }
 

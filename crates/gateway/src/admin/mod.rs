@@ -207,9 +207,8 @@ impl Gateway {
 
     /// Refuses the templates and the scripts of a backup, unless all of them could be restored now.
     pub async fn check_global_state(&self, saved: &crate::GlobalState, timeout: Duration) -> Result<(), Error> {
-        let version = self.0.coordinator.roster().cluster_version;
         let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
-        let restored = view.catalog.global_state_with(saved, version)?;
+        let restored = view.catalog.global_state_with(saved)?;
         let [old, new] =
             [&view.catalog.templates, &restored.templates].map(|all| all.iter().map(|it| it.weight()).sum());
         check_growth(&view.catalog, (0, usize::saturating_sub(new, old)), self.memory())

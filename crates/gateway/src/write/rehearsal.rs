@@ -19,7 +19,6 @@ use crate::write::present::{Key, Present};
 use crate::write::targets::{Stretch, Targets, out_of_time, work_to_read};
 use crate::write::turn::Turn;
 use crate::{Shared, no_majority};
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, Premise, Target};
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_GROWN_COST};
 use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Provenance, Write, WriteOutcome};
@@ -74,14 +73,9 @@ pub(super) fn depends_on_source(write: &Write, catalog: &Catalog, target: &Targe
 }
 
 /// Finds the fields that sources add to an index of a catalog.
-pub(super) fn discovery<'a>(
-    catalog: &Catalog,
-    version: ClusterVersion,
-    target: &Target,
-    index: &'a Index,
-) -> Discovery<'a> {
+pub(super) fn discovery<'a>(catalog: &Catalog, target: &Target, index: &'a Index) -> Discovery<'a> {
     let lacks_rules = catalog.lacks_its_rules(target);
-    Discovery::at(version, &index.schema)
+    Discovery::new(&index.schema)
         .with_precedents(catalog.may_add_what_it_ignored(target))
         .without_rules(lacks_rules)
         .barred(lacks_rules && catalog.bars_documents(index.id))
@@ -100,12 +94,12 @@ impl Shared {
         deadline: Deadline,
     ) -> Result<(), Error> {
         let roster = self.coordinator.roster();
-        let (catalog, version) = (&*view.catalog, roster.cluster_version);
+        let catalog = &*view.catalog;
         targets.keep_order(writes);
         let mut indexes = BTreeMap::<IndexId, _>::new();
         for (target, _) in targets.by_name.values().filter(|(target, _)| targets.may_grow.contains(&target.index)) {
             let (target, index) = catalog.target(&target.name)?;
-            indexes.insert(index.id, (discovery(catalog, version, &target, index), target, &**index));
+            indexes.insert(index.id, (discovery(catalog, &target, index), target, &**index));
         }
         let mut rehearsed = Vec::new();
         let mut last_writes = BTreeMap::<Key, u32>::new();
@@ -149,7 +143,6 @@ impl Shared {
                 write,
                 position,
                 index,
-                version,
                 copy_began,
                 discovery,
                 room: &mut room,

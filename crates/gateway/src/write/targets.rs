@@ -11,7 +11,6 @@ use crate::write::rehearsal::{self, Terms};
 use crate::write::retries::Stop;
 use crate::write::sight;
 use crate::{Shared, no_majority};
-use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
@@ -145,10 +144,9 @@ impl Shared {
             }
             let as_applied = || super::by_name::as_applied(writes, &view.catalog, limits.is_some());
             let writes = &*in_proportion_to(size_of_val(writes), as_applied);
-            let version = self.coordinator.roster().cluster_version;
             let by = Deadline::at(deadline);
             let (mut targets, mut needs) =
-                survey(&view.catalog, version, (writes, limits.is_some()), &uncreatable, &account.part(), by).await?;
+                survey(&view.catalog, (writes, limits.is_some()), &uncreatable, &account.part(), by).await?;
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
                 let rehearsed =
@@ -222,7 +220,6 @@ fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(),
 /// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
     catalog: &Catalog,
-    version: ClusterVersion,
     (writes, is_limited): (&[Write], bool),
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
@@ -249,7 +246,7 @@ async fn survey(
         }
         let lookup = found.entry(name).or_insert_with(|| {
             let (target, index) = catalog.target(name)?;
-            let discovery = rehearsal::discovery(catalog, version, &target, index);
+            let discovery = rehearsal::discovery(catalog, &target, index);
             blocks.extend(index.schema.write_block().map(|setting| (index.id, setting)));
             Ok::<_, Error>((target, &**index, discovery))
         });
@@ -288,11 +285,13 @@ async fn survey(
             (_, Err(error)) => match (error.kind, write.expect) {
                 (ErrorKind::IndexNotFound, Expect::Nothing) if missing.contains(name) => Ok(()),
                 (ErrorKind::IndexNotFound, Expect::Nothing) if uncreatable.contains_key(name) => {
-                    Err(why_uncreatable(catalog, version, name, uncreatable[name].clone()))
+                    Err(why_uncreatable(catalog, name, uncreatable[name].clone()))
                 }
                 // The coordinator's refusal would come only after an epoch.
                 (ErrorKind::IndexNotFound, Expect::Nothing) => check_index_name(name)
-                    .and_then(|()| catalog.check_room_for_index(version, missing.len()).map_err(blocked))
+                    .and_then(|()| {
+                        catalog.check_room_for_index(crate::Limits::Enforced, missing.len()).map_err(blocked)
+                    })
                     .map(|()| _ = missing.insert(name)),
                 (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
                 (_, Expect::Same(_)) => Err(deleted(name)),
@@ -362,11 +361,11 @@ pub(super) fn work_to_read(bytes: usize, index: &Index) -> usize {
 }
 
 /// The coordinator has refused to create an index. If the catalog has no room for it, that is no fault of the write.
-fn why_uncreatable(catalog: &Catalog, version: ClusterVersion, name: &str, refusal: Error) -> Error {
+fn why_uncreatable(catalog: &Catalog, name: &str, refusal: Error) -> Error {
     let fits = |template: &IndexTemplate| {
         catalog.room().take(0, template.schema.weight()).is_ok() && catalog.has_room_for_aliases(template.aliases.len())
     };
-    let has_room = catalog.check_room_for_index(version, 0).is_ok()
+    let has_room = catalog.check_room_for_index(crate::Limits::Enforced, 0).is_ok()
         && IndexTemplate::choose(&catalog.templates, name).is_none_or(fits);
     if has_room { refusal } else { blocked(refusal) }
 }

@@ -4,7 +4,7 @@ use crate::write::grants::{Bill, Purse, Tab};
 use crate::write::rehearsal::leave;
 use crate::write::targets::{Targets, blocked, is_for_a_limit, work_to_read};
 use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{Impact, MappingRoom};
 use epochal_edits::{Forecast, forecast, foresee};
 use epochal_model::cost::{CostMeter, Grant, MAX_DOCUMENT_COST, MAX_GROWN_COST, is_too_costly, is_too_far_outgrown};
@@ -33,7 +33,6 @@ pub(super) struct Turn<'a, 'b> {
     pub write: &'a Write,
     pub position: u32,
     pub index: &'a Index,
-    pub version: ClusterVersion,
     pub copy_began: Option<Epoch>,
     pub discovery: &'b mut Discovery<'a>,
     pub room: &'b mut MappingRoom<'a>,
@@ -209,11 +208,11 @@ impl<'a, 'b> Turn<'a, 'b> {
     /// Prices the write under a mapping, given the version that it meets and the source that it comes to. In a first try, that
     /// gives `None` for an outgrown document, or if the request lacks the memory.
     fn pricer(&self) -> impl Fn(&Schema, Option<&Document>, Option<&[u8]>) -> Option<Forecast> + use<'a, 'b> {
-        let Turn { write, index, version, scratch, deadline, grant, max_pricing, .. } = *self;
+        let Turn { write, index, scratch, deadline, grant, max_pricing, .. } = *self;
         move |schema, old, source| {
             let price = |grant: Grant| {
                 let work = work_to_run(grant.allowance);
-                in_proportion_to(work, || forecast(write, (old, source), (index, schema), version, grant))
+                in_proportion_to(work, || forecast(write, (old, source), (index, schema), grant))
             };
             if let Some(grant) = grant {
                 return price(grant);
@@ -273,8 +272,7 @@ impl<'a, 'b> Turn<'a, 'b> {
         let bytes = self.write.action.bytes() + old.map_or(0, Document::bytes);
         let mut attempt = |limit, work| {
             let meter = CostMeter::new(limit);
-            let new =
-                in_proportion_to(work, || foresee(self.write, old, self.index, self.version, self.copy_began, &meter));
+            let new = in_proportion_to(work, || foresee(self.write, old, self.index, self.copy_began, &meter));
             self.cost = meter.spent();
             (!meter.is_over()).then(|| new.map_or(Foreseen::Unchanged, Foreseen::Changed))
         };

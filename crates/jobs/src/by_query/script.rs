@@ -73,7 +73,7 @@ impl Editing<'_> {
         loop {
             let (scratch, cost) = (meter.account.part(), CostMeter::new(limit));
             meter.on(&scratch).spend(limit.min(MAX_RUN_COST) as usize)?;
-            let edited = update(meter.cluster_version, &self.source, self.params.as_bytes(), context, &cost);
+            let edited = update(&self.source, self.params.as_bytes(), context, &cost);
             if !cost.is_over() {
                 return Ok(edited.map_err(|error| error.kind.because(format!("[{}]: {error}", document.id)))?);
             }

@@ -92,7 +92,7 @@ pub enum Lane {
     Feed,
 }
 
-/// The largest reply that is wanted over the network. Before cluster version 8, any is sent.
+/// The largest reply that is wanted over the network.
 #[derive(Clone, Copy, PartialEq)]
 pub enum MaxReply {
     /// 256 KB, which costs little if it turns out to be needless.
@@ -329,9 +329,9 @@ impl Rpc {
             Lane::Download => &self.0.download_links,
             Lane::Feed => &self.0.feed_links,
         };
-        let kind = match (max_reply, self.versions().oldest >= ClusterVersion::V8) {
-            (MaxReply::Small, true) => Kind::RequestForSmall,
-            (MaxReply::Page, true) => Kind::RequestForPage,
+        let kind = match max_reply {
+            MaxReply::Small => Kind::RequestForSmall,
+            MaxReply::Page => Kind::RequestForPage,
             _ => Kind::Request,
         };
         let link = self.link(links, to);

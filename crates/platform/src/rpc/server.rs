@@ -85,9 +85,7 @@ impl Caller {
     }
 
     pub fn report_progress(&self) {
-        if self.version >= ClusterVersion::V8 {
-            self.outbox.push(&frame::beat(self.call));
-        }
+        self.outbox.push(&frame::beat(self.call));
     }
 
     fn panicked(&self, host: &Host, panic: Box<dyn std::any::Any + Send>) {

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::messages::{Feed, GroupRecord, ReadFeed};
 use bytes::Bytes;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, EpochHead, GroupId, Partitioning, ReplicaSet};
 use epochal_routes::Hedge;
@@ -101,7 +101,7 @@ impl Feeds {
             for (_, changes) in by_group.iter_mut().flat_map(|of_group| &mut of_group.by_index) {
                 *changes = context.host.expose(std::mem::take(changes));
             }
-            let cluster = Since(context.rpc.cluster().filter(|_| head.cluster_version.0 >= ClusterVersion::V7));
+            let cluster = Since(context.rpc.cluster());
             let record = |changes| encode(&GroupRecord { head: head.clone(), changes, cluster });
             let records = by_group.into_iter().map(record).collect();
             Some(EpochFeeds { head, records })

@@ -6,7 +6,7 @@
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_TTL, Proposal, ProposalId};
 use epochal_model::{Epoch, ReplicaSet, TableUsage, Usage};
 use epochal_platform::paging::is_memory_tight;
@@ -117,8 +117,7 @@ impl Keeper<'_> {
                 propose(Intent::DropVolumes(oldest(urgent), Since(false))).await;
             }
             if spare > urgent {
-                let spares_unread = self.context.coordinator.roster().cluster_version >= ClusterVersion::V9;
-                propose(Intent::DropVolumes(oldest(spare), Since(spares_unread))).await;
+                propose(Intent::DropVolumes(oldest(spare), Since(true))).await;
             }
             if space.pinned_bytes > 0 && is_pressed(space, merge_bytes, free_bytes) {
                 tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);

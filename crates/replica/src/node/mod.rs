@@ -113,13 +113,12 @@ impl Replicas {
         rpc.serve_with(self, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
         rpc.serve_with(self, |this, r: ReadChanges| async move { this.partition(r.partition)?.read_changes(r).await });
         rpc.serve_with(self, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
-        rpc.serve_with(self, |this, r: SampleWrites| async move {
-            this.partition(r.partition)?.sample_writes(&this.context, r).await
-        });
+        rpc.serve_with(
+            self,
+            |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
+        );
         rpc.serve_with(self, |this, r: ListOld| async move { this.partition(r.partition)?.list_old(r).await });
-        rpc.serve_with(self, |this, r: MeasureRows| async move {
-            this.partition(r.partition)?.measure_rows(&this.context, r).await
-        });
+        rpc.serve_with(self, |this, r: MeasureRows| async move { this.partition(r.partition)?.measure_rows(r).await });
         rpc.serve_with(self, |this, r: ReadParcels| async move { this.partition(r.partition)?.read_parcels(r).await });
         rpc.serve_with(
             self,

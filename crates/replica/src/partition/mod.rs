@@ -33,7 +33,7 @@ use crate::replica::{Replica, refusal_for};
 use bytes::Bytes;
 use costly::{Ceilings, Finding, GREAT_EXCESS, Suspects, ordinary_cost};
 use digests::Digests;
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_edits::{Budget, Editor, Oversight, Payer, change_log, documents};
 use epochal_heat::Sample;
@@ -469,13 +469,11 @@ impl Partition {
         kept.map_err(|_| Refusal::Behind)
     }
 
-    pub async fn sample_writes(&self, context: &Context, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
+    pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
         self.replica.ready()?;
         let replica = self.replica.clone();
         let sample = move || replica.read_latest(request.index.id, |snapshot| sampling::sample(snapshot, &request));
-        let (mut sample, end) = self.replica.host.blocking(sample).await.map_err(refusal_for)?;
-        sample.fit_to(context.coordinator.roster().cluster_version);
-        Ok((sample, end))
+        self.replica.host.blocking(sample).await.map_err(refusal_for)
     }
 
     async fn snapshot(self: &Arc<Self>, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
@@ -509,17 +507,13 @@ impl Partition {
             .map_err(refusal_for)
     }
 
-    pub async fn measure_rows(
-        self: &Arc<Self>,
-        context: &Context,
-        request: MeasureRows,
-    ) -> Result<Measurement, Refusal> {
+    pub async fn measure_rows(self: &Arc<Self>, request: MeasureRows) -> Result<Measurement, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
         let store = self.replica.store.clone();
         let max_bytes = request.max_bytes.min(self.transfer_pace.lock().max_stride());
         let measure = move || store.read(|| transfer::measure(&snapshot, request.from, max_bytes));
         let (until, bytes) = self.replica.host.blocking(measure).await.map_err(refusal_for)?;
-        let bytes = Since((context.coordinator.roster().cluster_version >= ClusterVersion::V8).then_some(bytes));
+        let bytes = Since(Some(bytes));
         Ok(Measurement { until, backlog: self.transfer_pace.lock().backlog(), bytes })
     }
 

@@ -127,7 +127,7 @@ impl Parser<'_> {
         if let Some((ty, len)) = self.type_at(1).filter(|&(_, len)| symbol == "(" && self.word(1 + len) == ")") {
             self.next += len + 2;
             let mut operand = self.deeper(Self::unary)?;
-            // A cast of a `?:` applies to each branch, in place of their promotion. Version 8 knows no other expected type.
+            // A cast of a `?:` applies to each branch, in place of their promotion.
             if let (Kind::Conditional(_, yes, no), Some(_)) = (&mut operand.kind, ty.rank()) {
                 for branch in [yes, no].into_iter().filter(|branch| branch.at == operand.at) {
                     if let Kind::Cast(promoted, _) = &mut branch.kind {
@@ -257,9 +257,7 @@ impl Parser<'_> {
                 };
                 let value = value.ok_or_else(|| fault(format!("invalid number [{text}]")))?;
                 let kind = match value {
-                    Value::Double(huge, start @ 1..) if !text.contains(['.', 'e', 'E']) => {
-                        Kind::BigInteger(huge, start)
-                    }
+                    Value::Double(_, start @ 1..) if !text.contains(['.', 'e', 'E']) => Kind::BigInteger(start),
                     _ => Kind::Constant(value),
                 };
                 return Ok(Expression { kind, ..self.constant(at, value) });

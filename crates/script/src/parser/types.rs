@@ -15,7 +15,6 @@ impl Parser<'_> {
             _ => self.expected(*branch).into(),
         };
         let kind = match expression.kind {
-            _ if self.is_version_8 => return expression,
             Kind::Conditional(condition, yes, no) => Kind::Conditional(condition, branch(yes), branch(no)),
             Kind::Elvis(first, second) => Kind::Elvis(branch(first), branch(second)),
             _ => return expression,
@@ -51,7 +50,6 @@ impl Parser<'_> {
     pub(super) fn type_of(&self, kind: &Kind) -> Type {
         let is_string = |it: &Expression| !it.is_def && it.ty == Type::def;
         match kind {
-            _ if self.is_version_8 => Type::def,
             Kind::Variable(slot) if *slot >= self.globals => self.variables[*slot].1,
             Kind::Variable(slot) if self.variables[*slot].0 == "_score" => Type::double,
             Kind::Function(function, _) => self.signatures[*function].2,

@@ -115,7 +115,8 @@ impl Cluster {
         reissues: bool,
     ) {
         let mut collection = self.history[self.history.len() - 1].clone();
-        let mut indexer = Indexers::new(&self.index, self.indexed_by);
+        let start = if self.indexed_by < ClusterVersion::V8 { Indexers::plain } else { Indexers::new };
+        let mut indexer = start(&self.index);
         let mut before = Analysis::default();
         let mut after = Analysis::default();
         for (id, fields) in writes {

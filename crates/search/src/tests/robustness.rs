@@ -129,15 +129,7 @@ fn a_pass_that_runs_scripts_is_abandoned_once_its_time_is_up() {
         let mut cluster = Cluster::start(&world, random.schema.clone(), 1, 16, 1 << 30).await;
         cluster.write(Vec::from_iter((0..300).map(|id| (id.to_string(), Some(random.document())))), false).await;
         let source = "int n = 0; while (n < 300) { n++ } n < 0";
-        let script = epochal_script::bind(
-            epochal_compat::ClusterVersion::NEWEST,
-            source,
-            "{}".into(),
-            &[],
-            &random.schema,
-            WallTime(0),
-        )
-        .unwrap();
+        let script = epochal_script::bind(source, "{}".into(), &[], &random.schema, WallTime(0)).unwrap();
         let query = Query::Script(ScriptUse::new(script.into(), ScriptResult::Match, OnFailure::Stop));
         let search = Search { query, size: 1, after: None, aggregations: Vec::new(), ..random.search() };
         let mut answer = Box::pin(cluster.search(Limits::NORMAL, cluster.latest(), &search));

@@ -16,8 +16,6 @@ pub enum Purpose {
     Phrase,
     /// They must be near each other.
     SloppyPhrase,
-    /// Any query before cluster version 8, where every remnant counts as a reading.
-    Version7,
 }
 
 /// Cuts the graph wherever no word spans the cut, and lists the ways through each part. Every position must have an
@@ -109,7 +107,7 @@ pub(super) fn without_remnants(
     meter: &CostMeter,
 ) -> Option<Vec<Stretch>> {
     let last = stretches.iter().rposition(|stretch| stretch.iter().any(has_words));
-    let Some(last) = last.filter(|_| purpose != Purpose::Version7) else { return Some(stretches) };
+    let Some(last) = last else { return Some(stretches) };
     prefer(&mut stretches[last], ends_in_a_word);
     for (place, stretch) in stretches.iter_mut().enumerate().filter(|_| purpose == Purpose::Phrase) {
         let wholes = Vec::from_iter(stretch.iter().filter(|reading| matches!(reading[..], [Some(_)])).cloned());

@@ -29,7 +29,6 @@ mod token;
 mod tokenizers;
 
 use char_filters::Filtered;
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
     AnalysisRules, CharFilter, Error, Field, Pipeline, Schema, Shingles, Stretch, Tokenizer, Variety, WordEdit,
@@ -40,7 +39,6 @@ pub use inspection::inspect_analysis;
 pub use normalize::Normalizers;
 pub(crate) use pattern::WholeName;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
-pub(crate) use settings::is_built_in_since_8;
 pub use settings::{parse_analyzers, parse_restored_analyzers};
 use shingles::LeadingGaps;
 use std::borrow::Cow;
@@ -74,8 +72,6 @@ pub struct Analyzer<'a> {
     leading_gaps: LeadingGaps,
     /// Whether it reads searches of documents that have been given their synonyms too.
     meets_synonyms: bool,
-    /// See [`Analyzer::at`].
-    is_before_9: bool,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
@@ -103,16 +99,7 @@ impl<'a> Analyzer<'a> {
         has_wide_synonyms: false,
         leading_gaps: LeadingGaps::Joined,
         meets_synonyms: false,
-        is_before_9: false,
     };
-
-    /// As it reads a search at an epoch of some cluster version. Before version 9, an older gateway must give the same answer.
-    pub fn at(self, version: ClusterVersion) -> Analyzer<'a> {
-        if version >= ClusterVersion::V9 {
-            return self;
-        }
-        Analyzer { is_before_9: true, follows_readings: false, leading_gaps: LeadingGaps::Joined, ..self }
-    }
 
     /// One that the index defines, or one that is built in.
     #[inline]
@@ -173,7 +160,7 @@ impl<'a> Analyzer<'a> {
 
     /// The same with shingles that follow each reading of a text, if those can be other ones.
     pub fn following_readings(self) -> Option<Analyzer<'a>> {
-        let can_differ = self.shingles > 0 && !self.follows_readings && !self.adds_no_words() && !self.is_before_9;
+        let can_differ = self.shingles > 0 && !self.follows_readings && !self.adds_no_words();
         can_differ.then_some(Analyzer { follows_readings: true, ..self })
     }
 
@@ -292,9 +279,7 @@ impl<'a> Analyzer<'a> {
                 WordFilter::Edit(WordEdit::Protect(_) | WordEdit::ProtectMatches(_) | WordEdit::OverrideStems(_))
             )
         };
-        let can_be_parted = |place: usize| {
-            self.has_plain_synonyms() && (self.is_before_9 || !self.filters[..place].iter().any(protects))
-        };
+        let can_be_parted = |place: usize| self.has_plain_synonyms() && !self.filters[..place].iter().any(protects);
         let Some((place, rules)) = synonyms.filter(|&(place, _)| can_be_parted(place)) else {
             if !self.keeps_own_reading() {
                 return graph::without_remnants(
@@ -312,13 +297,8 @@ impl<'a> Analyzer<'a> {
         let words =
             Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter, |_| ())?;
         let mut replaced = synonyms::replace(rules, words);
-        let mut later =
+        let later =
             Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &self.filters[place + 1..], ..self };
-        // An older gateway reads these by the rules of version 7. Where those cannot read a pattern, it gives no answer at all.
-        let is_readable = |pattern: &String| pattern::Regex::can_be_built(AnalysisRules::V7, pattern);
-        if self.is_before_9 && later.filters.iter().filter_map(WordFilter::pattern).all(is_readable) {
-            later.rules = AnalysisRules::V7;
-        }
         for slot in replaced.iter_mut().flatten().flat_map(|it| &mut it.words) {
             let Some(word) = slot.take() else { continue };
             let mut keep = |token: Token| {
@@ -333,8 +313,7 @@ impl<'a> Analyzer<'a> {
     /// Whether a text's own words count beside its synonyms, even if a filter drops some. They need not where a
     /// document has the synonym beside them, or the whole word beside its parts.
     fn keeps_own_reading(self) -> bool {
-        !self.is_before_9
-            && self.has_synonyms()
+        self.has_synonyms()
             && !self.meets_synonyms
             && !self.filters.iter().any(|it| matches!(it, WordFilter::Delimit(_)))
     }
@@ -351,7 +330,7 @@ impl<'a> Analyzer<'a> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
         let is_graph = (has(|filter| matches!(filter, WordFilter::Delimit(_) | WordFilter::Synonyms(_)))
-            || self.has_synonyms() && !self.is_before_9)
+            || self.has_synonyms())
             && self.shingles == 0
             && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
         let gap = || vec![(None, 1)];

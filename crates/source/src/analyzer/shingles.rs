@@ -15,7 +15,7 @@ const MAX_WORDS_OF_WAYS: usize = 64;
 /// What becomes of the shingles that would begin with the gap of a stop word.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum LeadingGaps {
-    /// They are made, as by the filter `shingle`, and in the documents of a field from before cluster version 9.
+    /// They are made, as by the filter `shingle`, and in the documents of an older field.
     Joined,
     /// They are left out, and the others keep the positions that such documents give them.
     PassedOver,
@@ -104,7 +104,7 @@ impl Analyzer<'_> {
     /// Whether readings of different lengths may share the positions of its shingles. A phrase of those then needs
     /// shingles that only the longest reading has.
     pub fn mixes_readings(self) -> bool {
-        self.shingles > 0 && !self.is_before_9 && self.filters.iter().any(|it| matches!(it, WordFilter::Synonyms(_)))
+        self.shingles > 0 && self.filters.iter().any(|it| matches!(it, WordFilter::Synonyms(_)))
     }
 
     /// A phrase that fits the shingles of any one way through a whole text. It is empty if no synonym has several words,

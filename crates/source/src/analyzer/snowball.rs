@@ -69,7 +69,6 @@ pub(super) fn stem<'a>(language: &str, word: &'a str) -> Cow<'a, str> {
     algorithm(language).map_or(word.into(), |algorithm| Stemmer::create(algorithm).stem(word))
 }
 
-/// It has a [`Stemmer`](epochal_model::Stemmer) of its own, since a node of cluster version 7 does not know its name.
 pub(super) fn greek_stem(word: &str) -> Cow<'_, str> {
     Stemmer::create(Algorithm::Greek).stem(word)
 }

@@ -69,11 +69,7 @@ pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose) -> Vec<Stret
     for (place, mut synonyms) in replaced.into_iter().enumerate() {
         let (is_first, is_last) = (first == Some(place), last == Some(place));
         synonyms.retain(|it| has_words(&it.words));
-        if purpose != Purpose::Version7 {
-            prefer(&mut synonyms, |it| {
-                it.is_original || it.words[0].is_some() && (!is_last || ends_in_a_word(&it.words))
-            });
-        }
+        prefer(&mut synonyms, |it| it.is_original || it.words[0].is_some() && (!is_last || ends_in_a_word(&it.words)));
         // A gap matters only inside a phrase.
         for Synonym { words, .. } in &mut synonyms {
             while words.pop_if(|word| word.is_none() && (is_last || !is_phrase)).is_some() {}

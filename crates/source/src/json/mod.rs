@@ -6,7 +6,6 @@ mod string;
 pub use string::{Quoted, without_lone_surrogates, write_key};
 
 use crate::excerpt;
-use epochal_compat::ClusterVersion;
 use epochal_model::{Error, ErrorKind};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
@@ -22,11 +21,6 @@ pub struct Cursor<'a> {
     text: &'a str,
     at: usize,
     depth: usize,
-    /// Whether a value may have half of a surrogate pair. A key never may, since two would then name one field.
-    takes_lone_surrogates: bool,
-    drops_final_dots: bool,
-    /// Whether `ignore_malformed` covers an object.
-    pub ignores_objects: bool,
 }
 
 /// The three sorts of value.
@@ -51,35 +45,12 @@ impl<'a> Cursor<'a> {
     pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
         let text =
             simdutf8::compat::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
-        let mut cursor = Cursor {
-            text,
-            at: 0,
-            depth: 0,
-            takes_lone_surrogates: true,
-            drops_final_dots: true,
-            ignores_objects: true,
-        };
+        let mut cursor = Cursor { text, at: 0, depth: 0 };
         cursor.skip_space();
         match cursor.shape() {
             Shape::Object => Ok(cursor),
             _ => Err(ErrorKind::BadDocument.because("failed to parse: a document must be a JSON object")),
         }
-    }
-
-    /// Takes only what this cluster version does.
-    pub fn by_rules_of(self, version: ClusterVersion) -> Cursor<'a> {
-        Cursor {
-            takes_lone_surrogates: version >= ClusterVersion::V7,
-            drops_final_dots: version >= ClusterVersion::V8,
-            ignores_objects: version >= ClusterVersion::V9,
-            ..self
-        }
-    }
-
-    /// The name of the field that a key stands for. Before cluster version 8 it keeps its final dots, and is refused.
-    #[inline]
-    pub fn field_name<'k>(&self, key: &'k str) -> &'k str {
-        if self.drops_final_dots { crate::field_name(key) } else { key }
     }
 
     /// Checks that the text has ended.
@@ -179,7 +150,7 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn scalar(&mut self) -> Result<Scalar<'a>, Error> {
         let scalar = match self.peek() {
-            Some(b'"') => Scalar::String(self.string(self.takes_lone_surrogates)?),
+            Some(b'"') => Scalar::String(self.string(true)?),
             Some(b'-' | b'0'..=b'9') => Scalar::Number(self.number()?),
             _ if self.eat_word("true") => Scalar::Boolean(true),
             _ if self.eat_word("false") => Scalar::Boolean(false),
@@ -206,7 +177,7 @@ impl<'a> Cursor<'a> {
         loop {
             match self.peek() {
                 Some(b'"') => {
-                    self.string(self.takes_lone_surrogates)?;
+                    self.string(true)?;
                     continue;
                 }
                 Some(b'{' | b'[') => {
@@ -275,6 +246,7 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
+    /// A value may have half of a surrogate pair. A key never may, since two would then name one field.
     #[inline(always)]
     fn string(&mut self, takes_lone_surrogates: bool) -> Result<Quoted<'a>, Error> {
         self.at += 1;

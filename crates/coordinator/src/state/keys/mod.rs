@@ -10,7 +10,7 @@
 use super::api_keys::AddedApplications;
 use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -22,7 +22,7 @@ pub const RETRY_TIME: Duration = Duration::from_secs(10 * 60);
 pub const KEY_SLACK: Duration = Duration::from_secs(45);
 /// How long an idempotency key is remembered at least, in log time.
 pub const KEY_TTL: Duration = RETRY_TIME.saturating_add(KEY_SLACK);
-/// The same before version 7.
+/// The longest for which any release has remembered one. Partitions keep results by it, so it is a rule of applying.
 pub const LONGEST_KEY_TTL: Duration = Duration::from_secs(11 * 60);
 /// A chunk takes keys for this long, and so its first may outlive [`KEY_TTL`] by as much.
 const CHUNK_TIME: Duration = Duration::from_secs(1);
@@ -197,9 +197,8 @@ impl Keys {
         chunk.records = records.freeze();
     }
 
-    pub fn forget_expired(&mut self, now: LogTime, version: ClusterVersion) {
-        let ttl = if version >= ClusterVersion::V7 { KEY_TTL } else { LONGEST_KEY_TTL };
-        let expired = self.chunks.iter().take_while(|chunk| chunk.time + CHUNK_TIME + ttl < now).count();
+    pub fn forget_expired(&mut self, now: LogTime) {
+        let expired = self.chunks.iter().take_while(|chunk| chunk.time + CHUNK_TIME + KEY_TTL < now).count();
         for chunk in self.chunks.drain(..expired) {
             chunk.records().for_each(|record| *self.held.entry(record.application).or_default() -= 1);
             self.held.retain(|_, held| *held > 0);

@@ -51,7 +51,7 @@ proptest! {
             }
             let key = IdempotencyKey { key: (number << 64) | (number % 3), ..key(0, body) };
             let [told, told_after_restoring] = [&mut keys, &mut restored].map(|keys| {
-                keys.forget_expired(now, ClusterVersion::NEWEST);
+                keys.forget_expired(now);
                 claim(keys, key, epoch, now)
             });
             prop_assert_eq!(&told, &told_after_restoring);
@@ -75,8 +75,7 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
     let time_of = |epoch| LogTime(0) + Duration::from_millis(10 * epoch);
     let mut keys = Keys::default();
     for epoch in 0..EPOCHS {
-        // That version keeps them longest.
-        keys.forget_expired(time_of(epoch), ClusterVersion::V6);
+        keys.forget_expired(time_of(epoch));
         for number in epoch * EACH_EPOCH..(epoch + 1) * EACH_EPOCH {
             assert_eq!(claim(&mut keys, key(number, 0), epoch, time_of(epoch)), Ok(None));
         }
@@ -87,11 +86,11 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
 
     let mut keys = by_way_of_a_snapshot(&keys);
     let mut ask = |number| claim(&mut keys, key(number, 0), EPOCHS, time_of(EPOCHS));
-    for epoch in EPOCHS - 66_000..EPOCHS {
+    for epoch in EPOCHS - 64_500..EPOCHS {
         assert_eq!(ask(epoch * EACH_EPOCH + epoch % EACH_EPOCH), Ok(Some(epoch)));
     }
     assert_eq!(ask(0), Ok(None));
-    let refusal = (EPOCHS * EACH_EPOCH..).take(100_000).find_map(|number| ask(number).err());
+    let refusal = (EPOCHS * EACH_EPOCH..).take(300_000).find_map(|number| ask(number).err());
     assert_eq!(refusal, Some(ErrorKind::Overloaded));
     assert_eq!(ask(0), Ok(Some(EPOCHS)), "a retry needs no room");
     let of_another = key(u64::MAX, 0).of_application(FEED);

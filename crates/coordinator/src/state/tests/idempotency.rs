@@ -21,20 +21,17 @@ fn trap_5_a_key_has_one_owner_until_log_time_expires_it() {
 
 /// The documents say eleven minutes. Log time is some seconds behind by then, and a chunk of keys expires whole.
 #[test]
-fn a_key_is_as_good_as_new_in_time_once_every_member_goes_by_version_7() {
-    for version in [ClusterVersion::V6, ClusterVersion::V7] {
-        let mut state = cluster();
-        Arc::make_mut(&mut state.roster).cluster_version = version;
-        let is_new = |state: &mut State, number| {
-            let keyed = Batch { keys: vec![(0, IdempotencyKey::new(b"k", &[b"oak"]))], ..batch() };
-            matches!(decide(state, number, Intent::Write(keyed)).outcome, Ok(Outcome::Written(it)) if it.is_empty())
-        };
-        assert!(is_new(&mut state, 1));
-        pass(&mut state, Duration::from_secs(10 * 60 + 45));
-        assert!(!is_new(&mut state, 2));
-        pass(&mut state, Duration::from_secs(2));
-        assert_eq!(is_new(&mut state, 3), version == ClusterVersion::V7);
-    }
+fn a_key_is_as_good_as_new_in_time() {
+    let mut state = cluster();
+    let is_new = |state: &mut State, number| {
+        let keyed = Batch { keys: vec![(0, IdempotencyKey::new(b"k", &[b"oak"]))], ..batch() };
+        matches!(decide(state, number, Intent::Write(keyed)).outcome, Ok(Outcome::Written(it)) if it.is_empty())
+    };
+    assert!(is_new(&mut state, 1));
+    pass(&mut state, Duration::from_secs(10 * 60 + 45));
+    assert!(!is_new(&mut state, 2));
+    pass(&mut state, Duration::from_secs(2));
+    assert!(is_new(&mut state, 3));
 }
 
 #[test]
@@ -82,7 +79,6 @@ fn a_key_from_before_owners_still_answers_its_retry_and_refuses_another_body() {
     };
     let ownerless = IdempotencyKey { owner: Since(None), ..key(b"oak") };
     state.keys.claim(ownerless, Epoch(1), state.time());
-    assert!(matches!(send(&mut state, 1, ownerless), Outcome::Outdated));
     assert!(
         matches!(send(&mut state, 2, key(b"oak")), Outcome::Written(it) if matches!(it[..], [(0, Repeat::Of(Epoch(1), _))]))
     );

@@ -141,12 +141,6 @@ impl Regex {
         })
     }
 
-    /// Whether [`Regex::of`] can be given a pattern that was translated for other rules.
-    pub fn can_be_built(rules: AnalysisRules, pattern: &str) -> bool {
-        let is_known = Automata::lock().find(&(rules, pattern.into())).is_some();
-        is_known || Regex::build(rules, pattern, Some(MAX_BYTES_OF_AUTOMATA)).is_ok()
-    }
-
     /// The same as [`Regex::of`], for a pattern that no index need have. It is kept only for as long as this is.
     pub fn lend((rules, pattern): (AnalysisRules, &str)) -> Arc<Regex> {
         Regex::find_or_build((rules, pattern.into()), |automata, key, regex| {

@@ -14,12 +14,6 @@ const NAMES: [&str; 28] = [
     "french", "german", "hungarian", "italian", "norwegian", "portuguese", "russian", "spanish", "swedish",
     "arabic", "brazilian", "catalan", "czech", "greek", "lithuanian", "romanian", "turkish",
 ];
-/// How many of those a node of cluster version 7 knows.
-const NAMES_OF_VERSION_7: usize = 20;
-
-pub fn is_built_in_since_8(name: &str) -> bool {
-    NAMES[NAMES_OF_VERSION_7..].contains(&name)
-}
 
 const CJK_STOP_WORDS: &str = "a and are as at be but by for if in into is it no not of on or s such t that the their then \
                               there these they this to was will with www";

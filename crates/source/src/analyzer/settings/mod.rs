@@ -12,7 +12,6 @@ use crate::Obstacles;
 use crate::excerpt;
 use crate::mapping::{as_object, check_nesting, invalid, show};
 pub(super) use built_in::built_in;
-pub(crate) use built_in::is_built_in_since_8;
 use epochal_compat::Since;
 use epochal_model::{AnalysisRules, Analyzers, CharFilter, Error, Pipeline, Tokenizer, WordEdit, WordFilter};
 pub(super) use options::Options;
