@@ -95,6 +95,15 @@ pub struct Progress {
     /// Where the replay goes on in its segment.
     #[serde(default)]
     offset: replay::Offset,
+    /// No longer used.
+    #[serde(default)]
+    next_global: Option<NextGlobal>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct NextGlobal {
+    place: usize,
+    seen: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -207,6 +216,7 @@ impl Job for Restore {
             documents: 0,
             changes: 0,
             offset: Default::default(),
+            next_global: None,
         }))
     }
 
