@@ -1,5 +1,6 @@
 //! How any node talks to the coordinator's members: to register, propose, follow the sealed epochs and report.
 
+mod clocks;
 mod following;
 mod namesakes;
 mod seats;

@@ -27,6 +27,7 @@ requests! {
     240 => ReadJobs -> Option<Vec<JobInfo>>,
     241 => ReadJobRequest -> Option<Option<(Arc<JobRequest>, IdempotencyKey)>>,
     247 => ReadHistory -> Option<crate::RecentHistory>,
+    248 => ReadClock -> WallTime,
     260 => CallBack -> Option<Process>,
     261 => Identify -> Process,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
@@ -212,6 +213,10 @@ pub(crate) struct ReadHistory {
     /// The member must have got this far too.
     pub catalog_version: u64,
 }
+
+/// Asks one member what its wall clock shows. It is sent from version 10 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadClock;
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
 #[derive(Clone, Copy, Serialize, Deserialize)]

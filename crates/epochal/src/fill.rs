@@ -3,11 +3,12 @@
 use crate::client::{Gateways, Refused, new_key, segment};
 use anyhow::{Context, Result, ensure};
 use epochal_model::{Alias, Fill, FillPhase, FillToken};
+use epochal_platform::uptime;
 use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
 use std::io::{Write, stderr};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 const FILLS: &str = "/_epochal/fills";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(Fill::LEASE.as_secs() / 30);
@@ -26,19 +27,19 @@ pub struct FillOptions {
 /// How a command keeps from bringing back what clients delete.
 #[derive(Clone, Copy)]
 pub struct Sparing {
-    /// Unlike an `Instant`, this counts the time for which the machine sleeps.
-    until: Option<SystemTime>,
+    /// By the machine's [`uptime`].
+    until: Option<Duration>,
 }
 
 impl Sparing {
     fn begin(options: &FillOptions) -> Sparing {
-        Sparing { until: (!options.no_deletes_meanwhile).then(|| SystemTime::now() + Fill::DELETIONS_KEPT - MARGIN) }
+        Sparing { until: (!options.no_deletes_meanwhile).then(|| uptime() + Fill::DELETIONS_KEPT - MARGIN) }
     }
 
     /// Fails once the cluster may have forgotten a deletion from the time of the command.
     pub fn ensure_in_time(&self) -> Result<()> {
         ensure!(
-            self.until.is_none_or(|until| SystemTime::now() < until),
+            self.until.is_none_or(|until| uptime() < until),
             "the cluster is about to forget what clients have deleted meanwhile, so no more is written. \
              Add --no-deletes-meanwhile"
         );
@@ -217,6 +218,6 @@ pub fn deleted(index: &str) -> String {
 #[test]
 fn nothing_is_sent_once_deletions_may_have_been_forgotten() {
     let until = |time| Sparing { until: Some(time) };
-    assert!(until(SystemTime::now() + MARGIN).ensure_in_time().is_ok());
-    assert!(until(SystemTime::now() - MARGIN).ensure_in_time().is_err());
+    assert!(until(uptime() + MARGIN).ensure_in_time().is_ok());
+    assert!(until(uptime()).ensure_in_time().is_err());
 }

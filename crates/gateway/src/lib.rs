@@ -41,6 +41,7 @@ pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
+pub use repositories::Present;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 pub use write::WAIT_OF_A_MIRROR;

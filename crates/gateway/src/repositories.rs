@@ -1,12 +1,37 @@
-//! The repositories of snapshots, as the catalog has them.
+//! The repositories of snapshots, as the catalog has them, and the time by which their contents are dated.
 
 use crate::{Gateway, deadline, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::Intent;
-use epochal_model::{Error, IdempotencyKey};
+use epochal_model::{Epoch, Error, IdempotencyKey, LogTime, WallTime};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout_at;
 
+/// The present, by each of the cluster's measures.
+#[derive(Clone, Copy)]
+pub struct Present {
+    /// A fresh one.
+    pub epoch: Epoch,
+    /// What ages are measured by.
+    pub log_time: LogTime,
+    /// By most of the members' clocks. Until the cluster has version 10, it is by this gateway's alone.
+    pub time: WallTime,
+}
+
 impl Gateway {
+    /// It takes a round of calls to the members.
+    pub async fn present(&self, timeout: Duration) -> Result<Present, Error> {
+        let ask = async {
+            let view = self.0.watermarks.fresh().await?;
+            let mut time = self.0.wall_time();
+            if self.0.coordinator.roster().cluster_version >= ClusterVersion::V10 {
+                time = self.0.coordinator.time_of_day(time).await;
+            }
+            Ok(Present { epoch: view.epoch, log_time: view.time, time })
+        };
+        timeout_at(deadline(timeout), ask).await.map_err(|_| no_majority())?
+    }
+
     /// Keeps a repository's definition, or without one forgets it.
     pub async fn set_repository(
         &self,

@@ -1,4 +1,6 @@
 //! Gives each simulated gateway a runner of jobs and a bucket, sends it requests as the server would, and harms the nodes.
+//!
+//! Throughout every story, one node after another has a wall clock that is wrong.
 
 use crate::bucket::Bucket;
 use crate::s3;
@@ -26,6 +28,8 @@ use tokio::time::{Instant, sleep, timeout};
 pub const SECOND: Duration = Duration::from_secs(1);
 /// In simulated time.
 const LIMIT: Duration = Duration::from_secs(900);
+/// What a right clock shows when the simulation begins, in milliseconds. A wrong one can be behind by as much.
+const START_OF_TIME: i64 = 30 * 86_400_000;
 
 pub struct Rig<'a> {
     pub cluster: &'a Cluster,
@@ -38,6 +42,9 @@ pub struct Rig<'a> {
     runners: RefCell<BTreeMap<usize, (Snapshots, Receiver<()>)>>,
     dice: RefCell<fastrand::Rng>,
     keys_made: Cell<u64>,
+    /// Its own, so that the clocks change no other choice of a seed. `None` once the story has taken them over.
+    dice_of_clocks: RefCell<Option<fastrand::Rng>>,
+    lead_of_node_0: Cell<i64>,
 }
 
 /// Plays a story for each of a few seeds, or of as many as `SEEDS` says.
@@ -58,16 +65,60 @@ pub fn for_seeds_within(limit: Duration, usual: u64, shape: impl Fn() -> Shape, 
 
 impl Rig<'_> {
     fn new(cluster: &Cluster, bucket: Bucket, seed: u64, first_caller: usize) -> Rig<'_> {
-        let (shunned, runners, keys_made) = Default::default();
-        Rig { cluster, bucket, first_caller, shunned, runners, dice: fastrand::Rng::with_seed(seed).into(), keys_made }
+        let (shunned, runners, keys_made, lead_of_node_0) = Default::default();
+        let dice = fastrand::Rng::with_seed(seed);
+        let (dice_of_clocks, dice) = (Some(dice.clone().fork()).into(), dice.into());
+        let rig =
+            Rig { cluster, bucket, first_caller, shunned, runners, dice, keys_made, dice_of_clocks, lead_of_node_0 };
+        rig.set_clocks(&Vec::from_iter(cluster.shape.nodes()), 0);
+        rig
     }
 
     async fn play(&self, story: impl AsyncFnOnce(&Rig)) {
         tokio::select! {
             biased;
             never = self.start_runners() => match never {},
+            never = self.falsify_clocks() => match never {},
             () = story(self) => {}
         }
+    }
+
+    async fn falsify_clocks(&self) -> Infallible {
+        let all = Vec::from_iter(self.cluster.shape.nodes());
+        loop {
+            let draw = |dice: &mut fastrand::Rng| {
+                let most = [10_000, 3_600_000, START_OF_TIME][dice.usize(..3)];
+                (dice.usize(..all.len()), dice.i64(-most..most), SECOND * dice.u32(1..30))
+            };
+            let drawn = self.dice_of_clocks.borrow_mut().as_mut().map(draw);
+            let Some((node, lead, time)) = drawn else { return pending().await };
+            self.set_clocks(&all, 0);
+            self.set_clocks(&[node], lead);
+            sleep(time).await;
+        }
+    }
+
+    /// Sets all clocks right, and leaves them to the story.
+    pub fn steady_the_clocks(&self) {
+        self.dice_of_clocks.take();
+        self.set_clocks(&Vec::from_iter(self.cluster.shape.nodes()), 0);
+    }
+
+    /// Has some wall clocks be ahead by so many milliseconds.
+    pub fn set_clocks(&self, nodes: &[usize], lead: i64) {
+        for &node in nodes {
+            self.cluster.set_wall_clock_lead(node, Duration::from_millis((START_OF_TIME + lead) as u64));
+        }
+        if nodes.contains(&0) {
+            self.lead_of_node_0.set(lead);
+        }
+    }
+
+    /// What a right clock shows, in milliseconds.
+    pub async fn true_time(&self) -> i64 {
+        let shown = self.cluster.run_on(0, |gateway| std::future::ready(gateway.host().wall_clock()));
+        let lead = self.lead_of_node_0.get();
+        shown.unwrap().await.unwrap().as_millis() as i64 - lead
     }
 
     /// Plays a story on a second cluster, which has the same bucket.

@@ -1,6 +1,7 @@
 //! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
 
 mod chaos;
+mod clocks;
 mod global_state;
 mod history;
 mod pins;

@@ -41,6 +41,8 @@ pub struct Continuous {
     repository: String,
     /// See [`Repository::run`].
     run: u64,
+    /// See [`Reading::reader`](crate::timeline::Reading::reader).
+    reader: u64,
     store: Option<Store>,
     next_turn: Instant,
     next_release: Instant,
@@ -98,6 +100,7 @@ impl Job for Continuous {
             snapshots: snapshots.clone(),
             repository,
             run,
+            reader: snapshots.gateway.host().random(),
             store: None,
             next_turn,
             next_release,
@@ -149,7 +152,7 @@ impl Job for Continuous {
         };
         let Progress { epoch, time, last, .. } = *progress;
         let end = End { epoch, time, definitions: progress.definitions.clone(), last };
-        match segments::save(step, &store, &stream, end).await? {
+        match segments::save(step, &store, &stream, end, self.reader).await? {
             Outcome::EndsAt(End { epoch, time, definitions, last }) => {
                 let covered_until = if progress.base.is_some() { last.looked } else { progress.covered_until };
                 *progress = Progress { epoch, time, definitions, last, covered_until, ..progress.clone() };
@@ -213,14 +216,15 @@ pub fn running_streams(tasks: &BTreeMap<String, JobInfo>) -> BTreeSet<String> {
     own.filter_map(|task| status(task, "stream").as_str().map(String::from)).collect()
 }
 
-pub fn has_saved_since(task: &JobInfo, time: Time) -> bool {
-    status(task, "saved_time_in_millis").as_i64().unwrap_or_default().max(task.started.0) >= time
+pub fn has_saved_beyond(task: &JobInfo, epoch: Epoch) -> bool {
+    status(task, "saved_epoch").as_u64() > Some(epoch.0)
 }
 
-/// The time from which a task's lag counts. A gateway of the last release tells only that of its last segment.
-pub fn covered_until(task: &JobInfo) -> Time {
-    let time = status(task, "covered_time_in_millis").as_i64().or(status(task, "saved_time_in_millis").as_i64());
-    time.unwrap_or_default().max(task.started.0)
+/// For how long a task has saved nothing that can be restored, at some time.
+pub fn lag(task: &JobInfo, now: Time) -> Duration {
+    let covered_until = status(task, "covered_time_in_millis").as_i64().unwrap_or_default();
+    // A time in the future was written before the clock was set back, so nothing has been saved since.
+    task.age.min(Duration::from_millis(now.abs_diff(covered_until)))
 }
 
 impl Progress {
@@ -231,7 +235,7 @@ impl Progress {
     }
 
     /// Has a snapshot taken soon, unless the stream has one to go on from.
-    async fn check_base(&mut self, store: &Store) -> Result<()> {
+    async fn check_base(&mut self, store: &Store, now: Time) -> Result<()> {
         let stream = self.stream.as_deref().unwrap_or_default();
         if let Some(name) = &self.base
             && let Ok(Some(manifest)) = store.manifest(name).await
@@ -247,7 +251,7 @@ impl Progress {
         let former = std::mem::replace(&mut self.base, own.and_then(|mut it| it.bases.pop()).map(|it| it.head.name));
         match (former, &self.base) {
             (_, Some(_)) => {}
-            (None, None) => self.next_snapshot = self.next_snapshot.min(store.now() + BETWEEN_TRIES),
+            (None, None) => self.next_snapshot = self.next_snapshot.min(now + BETWEEN_TRIES),
             (Some(name), None) => {
                 self.next_snapshot = 0;
                 return Err(Failure::illegal(format!("the snapshot [{name}] is gone, and another will be taken")));
@@ -308,8 +312,9 @@ impl Continuous {
         progress: &mut Progress,
     ) -> Result<()> {
         let path = format!("/_snapshot/{}", segment(&repository.name));
+        let now = progress.last.looked;
         let interval = repository.interval.as_millis().try_into().unwrap_or(Time::MAX);
-        progress.next_snapshot = progress.next_snapshot.min(store.now().saturating_add(interval));
+        progress.next_snapshot = progress.next_snapshot.min(now.saturating_add(interval));
         if progress.awaited.is_none()
             && let Some(name) = progress.base.take_if(|base| self.is_hollow(store, base))
         {
@@ -320,7 +325,7 @@ impl Continuous {
         }
         if progress.awaited.is_none() && !self.needs_new_base && Instant::now() >= self.next_check {
             self.next_check = Instant::now() + BETWEEN_CHECKS;
-            match progress.check_base(store).await {
+            match progress.check_base(store, now).await {
                 // The log tells of a store that is failing, and stops doing so once that is over.
                 Err(failure) if !failure.is_final() => progress.error = Some(failure.reason),
                 checked => checked?,
@@ -338,15 +343,15 @@ impl Continuous {
             }
             progress.awaited = None;
             let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
-            progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.saturating_add(interval);
+            progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.min(now).saturating_add(interval);
             (progress.base, progress.snapshot_error, self.needs_new_base) = (Some(name), None, false);
             if !tasks.contains_key(&delete::description(&repository.name, None)) {
                 let path = format!("{path}/_cleanup?wait_for_completion=false");
                 call(step.request(), &self.snapshots, "POST", &path, &json!({})).await?;
             }
-        } else if store.now() >= progress.next_snapshot && progress.definitions.is_some() {
-            let name = format!("{AUTOMATIC}{}", store.now());
-            progress.next_snapshot = store.now() + BETWEEN_TRIES;
+        } else if now >= progress.next_snapshot && progress.definitions.is_some() {
+            let name = format!("{AUTOMATIC}{}", now);
+            progress.next_snapshot = now + BETWEEN_TRIES;
             call(step.request(), &self.snapshots, "PUT", &format!("{path}/{name}"), &json!({})).await?;
             progress.awaited = Some(name);
         }

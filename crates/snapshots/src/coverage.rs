@@ -3,6 +3,7 @@
 use crate::format::*;
 use crate::inventory::{Hollow, Inventory, find_hollow};
 use crate::store::{AT_ONCE, Store, Streams, is_damage};
+use crate::timeline::{self, Era, Interval, LONGEST_USUAL_SEGMENT};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Segments that have no series can only be checked one by one. That is done for so many at the end of a stream.
 const MAX_WITHOUT_SERIES: usize = 1000;
-/// Such a segment was held up if it came so many milliseconds after the last, which is longer than an idle log waits.
-const LONGEST_USUAL_SEGMENT: Time = 7000;
 
 /// Only reading a segment shows damage. That is done for so many at the end of a stream, which is more than an hour's.
 const MAX_READ_THROUGH: usize = 4000;
@@ -31,13 +30,15 @@ pub struct Coverage {
     pub newest: Epoch,
     /// What it restores exactly, which is nothing if all of its bases are hollow.
     pub ranges: Vec<Range>,
+    /// At least one.
+    pub eras: Vec<Era>,
 }
 
 pub struct Range {
     from: (Epoch, Time),
     to: (Epoch, Time),
     /// Between these times, it is not known which epoch was the last.
-    untimed: Vec<(Time, Time)>,
+    untimed: Vec<Interval>,
 }
 
 /// What is done beyond finding the segments that are missing.
@@ -116,12 +117,13 @@ impl Coverage {
                     continue;
                 }
                 let oldest = bases.iter().find(|it| !checks.hollow.contains_key(&it.head.uuid));
-                let ranges = oldest.map(|oldest| ranges(oldest, part)).unwrap_or_default();
+                let eras = Era::all(&bases[0].head, part);
+                let ranges = oldest.map(|oldest| ranges(oldest, part, &eras)).unwrap_or_default();
                 let (afters, hollow, last) = (afters[*first..=*end].to_vec(), checks.hollow.clone(), last.clone());
-                all.push(Coverage { stream: stream.clone(), afters, bases, hollow, last, newest, ranges });
+                all.push(Coverage { stream: stream.clone(), afters, bases, hollow, last, newest, ranges, eras });
             }
         }
-        all.sort_by_key(|it| it.last.time);
+        all.sort_by_key(|it| (it.bases[it.bases.len() - 1].head.order.unwrap_or(it.last.time), it.last.epoch));
         Ok(all)
     }
 }
@@ -168,12 +170,13 @@ async fn sample(
     }
 }
 
-fn ranges(base: &Manifest, samples: &[(usize, Segment)]) -> Vec<Range> {
+fn ranges(base: &Manifest, samples: &[(usize, Segment)], eras: &[Era]) -> Vec<Range> {
     let beginning = |from| Range { from, to: from, untimed: Vec::new() };
-    let (mut all, mut open) = (Vec::new(), beginning((base.head.epoch, base.head.started)));
+    let later = &samples[samples.partition_point(|(_, it)| it.epoch < base.head.epoch)..];
+    let (mut all, mut open) = (Vec::new(), beginning((base.head.epoch, timeline::start_of(&base.head, &later[0].1))));
     let mut definitions = &base.definitions;
-    for (_, segment) in samples.iter().filter(|(_, it)| it.epoch >= base.head.epoch) {
-        let end = (segment.epoch, segment.time.max(open.to.1));
+    for (_, segment) in later {
+        let end = (segment.epoch, if segment.step.is_some() { segment.time } else { segment.time.max(open.to.1) });
         // Only the one that begins a series can have a flaw, and what comes just before that one is known.
         if segment.after <= open.to.0 {
             let untimed = segment.untimed(open.to.1).filter(|_| open.to.1 < segment.time);
@@ -186,6 +189,11 @@ fn ranges(base: &Manifest, samples: &[(usize, Segment)]) -> Vec<Range> {
         (open.to, definitions) = (end, &segment.definitions);
     }
     all.push(open);
+    let doubtful = [timeline::stepped_times(eras), timeline::undated_times(&base.head, samples)].concat();
+    for Range { from, to, untimed } in &mut all {
+        untimed.extend(doubtful.iter().filter(|(after, before)| *after < to.1 && from.1 < *before));
+        *untimed = timeline::joined(std::mem::take(untimed));
+    }
     all
 }
 

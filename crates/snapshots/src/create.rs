@@ -146,11 +146,13 @@ impl Job for Create {
         }
         let mut tasks = running_tasks(step.gateway(), step.time_left()).await?;
         // A cluster that is started from images of its disks learns only by its next save whether a stream is still its own.
-        tasks.retain(|_, task| self.is_automatic || continuous::has_saved_since(task, self.settings.started));
+        let has_saved =
+            |task: &_| self.settings.first_epoch.get().is_some_and(|&it| continuous::has_saved_beyond(task, it));
+        tasks.retain(|_, task| self.is_automatic || has_saved(task));
         let streams = continuous::running_streams(&tasks);
         let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
         step.note_pin(pin);
-        let (started, this, copies) = (store.now(), &*self, gateway.copies());
+        let (present, this, copies) = (gateway.present(step.time_left()).await?, &*self, gateway.copies());
         let survey = |reader: Reader| async move { own_fault(this.survey(&reader, copies).await) };
         let (definitions, indexes, partitions) = step.request().read(at(pin, step.time_left()), survey).await?.value?;
 
@@ -160,7 +162,7 @@ impl Job for Create {
             uuid: uuid.clone(),
             cluster: gateway.cluster().ok_or_else(Failure::panic)?,
             epoch: pin.epoch,
-            started,
+            started: present.time.0,
             index_names: definitions.visible().map(|(name, _)| name.clone()).collect(),
             has_global_state: self.has_global_state,
             is_base: self.indexes.is_none(),
@@ -168,6 +170,8 @@ impl Job for Create {
             is_anchored: true,
             is_clients: !self.is_automatic,
             streams: Some(streams),
+            log_time: Some(present.log_time),
+            order: None,
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;
@@ -240,7 +244,7 @@ impl Job for Create {
         if progress.done < progress.indexes.len() * width {
             return save_some(step, &store, &begun, progress).await.map(|()| None);
         }
-        let manifest = gather(&store, begun, progress).await?;
+        let manifest = gather(step, &store, begun, progress).await?;
         if store.has(&path).await? {
             store.claim_name(&manifest).await?;
         }
@@ -404,12 +408,13 @@ fn at(pin: Pin, timeout: Duration) -> ReadOptions {
     ReadOptions { min_epoch: None, pin: Some(PinUse { pin, keep_alive: None }), timeout }
 }
 
-/// Chooses the parent, and keeps sweeps from its objects.
-async fn announce(store: &Store, head: Head, pin: Pin, indexes: &[(IndexId, Option<u64>)]) -> Result<Begun> {
+/// Gives it its order, chooses the parent, and keeps sweeps from its objects.
+async fn announce(store: &Store, mut head: Head, pin: Pin, indexes: &[(IndexId, Option<u64>)]) -> Result<Begun> {
     // The newest of those that have the most of these indexes.
     let shared = |it: &Manifest| indexes.iter().filter(|(id, _)| it.indexes.contains_key(id)).count();
-    let manifests = store.roots().await?.manifests.into_iter();
-    let parent = manifests.filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
+    let roots = store.roots().await?;
+    head.order = Some(roots.heads().map(|it| it.order() + 1).fold(head.started, Time::max));
+    let parent = roots.manifests.into_iter().filter(|it| it.head.cluster == head.cluster).max_by_key(shared);
     let anchors = head.is_anchored.then(|| anchor_paths(&head.name, &head.uuid));
     let (path, mut begun) = (begun_path(&head.name, &head.uuid), Begun { head, parent, failure: None, pin: Some(pin) });
     store.replace_root(&path, &begun).await?;
@@ -613,7 +618,12 @@ fn documents_in(list: &List) -> u64 {
 }
 
 /// Reads the lists back, and checks them against the groups' counts and the objects that the store has.
-async fn gather(store: &Store, Begun { head, parent, .. }: Begun, progress: &Progress) -> Result<Manifest> {
+async fn gather(
+    step: &Step,
+    store: &Store,
+    Begun { head, parent, .. }: Begun,
+    progress: &Progress,
+) -> Result<Manifest> {
     let mut indexes = BTreeMap::from_iter(
         progress
             .indexes
@@ -646,7 +656,8 @@ async fn gather(store: &Store, Begun { head, parent, .. }: Begun, progress: &Pro
     }
     let (definitions, added_bytes) = (progress.definitions.clone(), progress.added_bytes);
     let sources = Some(Sources { tally: tally(&folder, own), parent: parent.map(|it| it.head.uuid) });
-    Ok(Manifest { head, ended: store.now(), definitions, indexes, bytes, added_bytes, sources })
+    let ended = step.gateway().present(step.time_left()).await?.time.0;
+    Ok(Manifest { head, ended, definitions, indexes, bytes, added_bytes, sources })
 }
 
 #[test]

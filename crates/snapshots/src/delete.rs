@@ -18,10 +18,10 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-/// A snapshot that has written nothing for so long is taken for dead.
-const MAX_SILENCE: Time = 24 * 60 * 60 * 1000;
+/// A snapshot that has no task, and has written nothing for so long, is taken for dead.
+const MAX_SILENCE: Duration = Duration::from_secs(24 * 60 * 60);
 /// So many objects are deleted between two looks at the roots.
 const BATCH: usize = 128;
 
@@ -131,11 +131,18 @@ pub async fn sweep(step: &Step, store: &Store, failed: Option<&str>) -> Result<(
     }
     let mut roots = store.roots().await?;
     let tasks = running_tasks(step.gateway(), step.time_left()).await?;
-    let is_dead = |Begun { head, failure, .. }: &Begun| {
+    let now = step.gateway().present(step.time_left()).await?;
+    // Only its own cluster has its log time. The time of day guards one that a copy of this cluster is taking.
+    let is_silent = |head: &Head| {
         let last = last_written.get(&head.uuid).map_or(head.started, |&last| last.max(head.started));
+        step.gateway().cluster() == Some(head.cluster)
+            && head.log_time.is_some_and(|began| began + MAX_SILENCE < now.log_time)
+            && now.time.0 - last > MAX_SILENCE.as_millis() as Time
+    };
+    let is_dead = |Begun { head, failure, .. }: &Begun| {
         let has_ended = roots.manifests.iter().any(|it| it.head.uuid == head.uuid);
         let is_running = tasks.contains_key(&crate::create::description(&store.name, &head.name));
-        !is_running && (has_ended || failure.is_none() && store.now() - last > MAX_SILENCE)
+        !is_running && (has_ended || failure.is_none() && is_silent(head))
     };
     if let Some(uuid) = failed {
         let given_up = roots.begun.iter().filter(|it| it.failure.is_some() || is_dead(it));

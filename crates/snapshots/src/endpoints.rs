@@ -5,7 +5,7 @@ use crate::continuous::{self, Continuous};
 use crate::coverage::{Coverage, Range};
 use crate::create::{self, Create};
 use crate::delete::Delete;
-use crate::format::{Manifest, Time, manifest_path};
+use crate::format::{Manifest, manifest_path};
 use crate::inventory::find_hollow;
 use crate::repository::{self, Repository, TIMEOUTS};
 use crate::restore::Restore;
@@ -29,6 +29,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt::Display, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// For a request that waits for a store, unless it gives a `timeout`.
 const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,8 +39,8 @@ const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Snapshots {
     pub(crate) jobs: Jobs,
     pub(crate) gateway: Gateway,
-    /// The earliest time that a continuous backup was last seen to have reached.
-    pub(crate) covered_until: Arc<Mutex<Option<Time>>>,
+    /// The greatest lag of a continuous backup, and when that was seen.
+    pub(crate) last_lag: Arc<Mutex<Option<(Duration, Instant)>>>,
     /// The continuous backups whose stores it is trying, to see whether it should take them over.
     pub(crate) probing: Arc<Mutex<BTreeSet<u64>>>,
     pub(crate) settings: Arc<Settings>,
@@ -85,9 +86,8 @@ impl MoreEndpoints for Snapshots {
 impl Snapshots {
     /// Has a runner resume this crate's jobs too.
     pub fn start(jobs: Jobs, settings: Settings) -> Snapshots {
-        let (gateway, covered_until, probing) = (jobs.gateway().clone(), Arc::default(), Arc::default());
-        let settings = Settings { started: jobs.gateway().host().wall_clock().as_millis() as Time, ..settings };
-        let snapshots = Snapshots { jobs: jobs.clone(), gateway, covered_until, probing, settings: Arc::new(settings) };
+        let (gateway, last_lag, probing) = (jobs.gateway().clone(), Arc::default(), Arc::default());
+        let snapshots = Snapshots { jobs: jobs.clone(), gateway, last_lag, probing, settings: Arc::new(settings) };
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
         jobs.add_kind::<Restore>(context.clone());
@@ -194,6 +194,7 @@ impl Snapshots {
         let wants_current = snapshots == "_current";
         let chosen = choose_snapshots(&store, &roots, if wants_current { "*" } else { snapshots }, ignores_missing)?;
 
+        let order = BTreeMap::from_iter(roots.heads().map(|it| (it.uuid.clone(), (it.order(), it.epoch))));
         let mut shown = BTreeMap::new();
         for begun in &roots.begun {
             let is_dead = dead.contains(&begun.head.uuid);
@@ -218,7 +219,7 @@ impl Snapshots {
         }));
         shown.retain(|name, it| chosen.contains(*name) && (!wants_current || it["state"] == "IN_PROGRESS"));
         let mut shown = Vec::from_iter(shown.into_values());
-        shown.sort_by_key(|it| it["start_time_in_millis"].as_i64());
+        shown.sort_by_key(|it| it["uuid"].as_str().and_then(|uuid| order.get(uuid)));
         Ok(shown)
     }
 

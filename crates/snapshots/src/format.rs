@@ -22,7 +22,7 @@
 use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templates};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Pin, Reader};
-use epochal_model::{Document, Epoch, Index, IndexId, PartitionId, Seq};
+use epochal_model::{Document, Epoch, Index, IndexId, LogTime, PartitionId, Seq};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,7 +36,7 @@ const HASH_DIGITS: usize = 64;
 
 /// The path of an object.
 pub type Object = String;
-/// Milliseconds since 1970, by a gateway's clock.
+/// Milliseconds since 1970, by the cluster's [clocks](epochal_gateway::Present). Nothing expires by it alone.
 pub type Time = i64;
 /// By numbers that grow with time. A document names one if it has fields that were mapped only after it was written.
 pub type Mappings = BTreeMap<u64, Json>;
@@ -64,6 +64,12 @@ pub struct Head {
     /// The streams that its cluster was writing, if that is known. Any other may be that of a copy of the cluster.
     #[serde(default)]
     pub streams: Option<BTreeSet<String>>,
+    /// No earlier than the epoch's. Like the next, it is missing from what a build before cluster version 10 has written.
+    #[serde(default)]
+    pub log_time: Option<LogTime>,
+    /// See [`Head::order`].
+    #[serde(default)]
+    pub order: Option<Time>,
 }
 
 impl Head {
@@ -71,7 +77,13 @@ impl Head {
     pub fn is_automatic(&self) -> bool {
         const HOUR: u64 = 60 * 60 * 1000;
         let named = self.name.strip_prefix(AUTOMATIC).and_then(|time| time.parse::<Time>().ok());
-        !self.is_clients && named.is_some_and(|named| named.abs_diff(self.started) < HOUR)
+        // The oldest heads do not say who has asked for them.
+        !self.is_clients && named.is_some_and(|named| self.log_time.is_some() || named.abs_diff(self.started) < HOUR)
+    }
+
+    /// Its time, but greater than that of every snapshot that the repository had when it began, whatever the clocks showed.
+    pub fn order(&self) -> Time {
+        self.order.unwrap_or(self.started)
     }
 
     /// Whether a stream can go on from it, if that has its epoch.
@@ -206,6 +218,12 @@ pub struct Segment {
     /// Segments of earlier releases may lack it.
     #[serde(default)]
     pub interior: Option<Interior>,
+    /// No earlier than the epoch's. Segments of a build before cluster version 10 lack it, and record no step.
+    #[serde(default)]
+    pub log_time: Option<LogTime>,
+    /// By how much the clock has been [set](crate::timeline) since the segment before.
+    #[serde(default)]
+    pub step: Option<Time>,
 }
 
 impl Segment {
@@ -220,7 +238,7 @@ impl Segment {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Interior {
     /// The epoch that its *series* follows, and its place in that. Only the first segment of a series may be inexact or
-    /// untimed, so two segments tell whether all between them are there, and have no such flaw.
+    /// untimed, or have a step. So two segments tell whether all between them are there, and have no such flaw.
     pub series: (Epoch, usize),
     /// Whether it has the changes and the definitions of each of its epochs.
     pub is_exact: bool,

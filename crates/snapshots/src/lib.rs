@@ -3,6 +3,7 @@
 //! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
 //! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API. `roots` tells which snapshots
 //! there are, `inventory` which of them are whole, and `coverage` which epochs the `segments` of a log can restore.
+//! `timeline` tells which of its times can be trusted.
 //!
 //! The gateway that runs a job does all of its reading and writing. The simulator runs all of this, on a bucket in memory.
 
@@ -29,6 +30,7 @@ mod segments;
 mod settings;
 mod store;
 mod supervisor;
+mod timeline;
 
 pub use endpoints::Snapshots;
 pub use mappings::{

@@ -1,4 +1,7 @@
 //! Deletes what has outlived a continuous backup's retention. It spares whatever a client or another cluster has made.
+//!
+//! Ages are in log time, which never runs fast, so no wall clock can make anything expire. But a copy of this cluster that was
+//! started from older images is behind in log time. So what may be a copy's must be old by the time of day as well.
 
 use crate::coverage::Coverage;
 use crate::endpoints::running_tasks;
@@ -10,7 +13,7 @@ use crate::store::Store;
 use crate::{continuous, restore};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_jobs::Step;
-use epochal_model::Epoch;
+use epochal_model::{Epoch, LogTime};
 use std::collections::BTreeSet;
 
 /// Keeps what it takes to restore every moment of the retention.
@@ -22,7 +25,8 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     let Some(retention) = sharers.iter().filter(|it| it.is_continuous).map(|it| it.retention).max() else {
         return Ok(());
     };
-    let cutoff = store.now().saturating_sub(retention.as_millis().try_into().unwrap_or(Time::MAX));
+    let now = step.gateway().present(step.time_left()).await?;
+    let cutoff = now.time.0.saturating_sub(retention.as_millis().try_into().unwrap_or(Time::MAX));
 
     let Roots { mut manifests, begun, damaged, .. } = store.roots().await?;
     let is_own = |head: &Head| head.cluster == cluster && head.is_automatic();
@@ -31,7 +35,9 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     let hollow = find_hollow(store, &manifests).await?;
     let bases = coverages.iter().flat_map(|it| &it.bases).map(|it| &it.head);
     let bases = bases.filter(|it| !hollow.contains_key(&it.uuid));
-    let Some(kept) = bases.filter(|it| it.started <= cutoff).max_by_key(|it| it.started) else {
+    // What has no log time goes once a later snapshot is old enough.
+    let has_expired = |it: &&Head| it.log_time.is_some_and(|time| time + retention <= now.log_time);
+    let Some(kept) = bases.filter(has_expired).max_by_key(|it| it.order()) else {
         return Ok(());
     };
     let tasks = running_tasks(step.gateway(), step.time_left()).await?;
@@ -41,6 +47,12 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     }
 
     let running = continuous::running_streams(&tasks);
+    let precedes = |epoch: Epoch, log_time: Option<LogTime>| match log_time {
+        Some(_) => log_time < kept.log_time,
+        None => epoch < kept.epoch,
+    };
+    let is_old = |time: Time| time < kept.started.min(cutoff);
+    let has_ended = |last: Segment| precedes(last.epoch, last.log_time) && is_old(last.time);
     let (mut doomed, mut spared) = (Vec::new(), BTreeSet::new());
     for (stream, afters) in store.streams().await?.into_iter().filter(|it| is_stream_of(&it.0, cluster)) {
         let bases = coverages.iter().filter(|it| it.stream == stream).flat_map(|it| &it.bases);
@@ -51,7 +63,7 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
             (true, true) => {
                 afters.partition_point(|&after| after <= kept.epoch).min(afters.len() - 1).saturating_sub(1)
             }
-            (false, false) if last_time(store, &stream, &afters).await? < Some(kept.started) => afters.len(),
+            (false, false) if last_segment(store, &stream, &afters).await?.is_none_or(has_ended) => afters.len(),
             _ => {
                 spared.extend(bases);
                 continue;
@@ -60,7 +72,11 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
         doomed.push((stream, afters, count));
     }
     let heads = manifests.iter().map(|it| &it.head).chain(begun.iter().map(|it| &it.head));
-    for head in heads.filter(|it| is_own(it) && it.started < kept.started && !spared.contains(&it.uuid)) {
+    let is_doomed = |it: &&Head| {
+        let is_no_copys = it.streams.as_ref().is_some_and(|streams| !streams.is_disjoint(&running));
+        is_own(it) && precedes(it.epoch, it.log_time) && (is_no_copys || is_old(it.started))
+    };
+    for head in heads.filter(is_doomed).filter(|it| !spared.contains(&it.uuid)) {
         store.delete_snapshot(&head.name, Some(&head.uuid)).await?;
     }
     for (stream, afters, count) in doomed {
@@ -75,11 +91,11 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
     Ok(())
 }
 
-/// That of a stream's last segment that can be read.
-async fn last_time(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Option<Time>> {
+/// The last of a stream that can be read.
+async fn last_segment(store: &Store, stream: &str, afters: &[Epoch]) -> Result<Option<Segment>> {
     for &after in afters.iter().rev() {
         if let Some(segment) = store.sound_segment(stream, after).await? {
-            return Ok(Some(segment.time));
+            return Ok(Some(segment));
         }
     }
     Ok(None)

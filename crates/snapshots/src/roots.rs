@@ -40,7 +40,7 @@ impl Store {
             let roots = self.read_roots(&paths).await?;
             let earlier = std::mem::replace(&mut paths, self.paths_of_roots().await?);
             if let Some(mut roots) = roots.filter(|_| earlier == paths) {
-                roots.manifests.sort_by_key(|it| (it.head.started, it.head.epoch));
+                roots.manifests.sort_by_key(|it| (it.head.order(), it.head.epoch));
                 return Ok(Roots { paths, ..roots });
             }
         }

@@ -3,6 +3,7 @@
 use crate::format::*;
 use crate::history::Replacements;
 use crate::store::{Store, fault, sha256};
+use crate::timeline::{Reading, TOLERANCE};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
 use epochal_jobs::Step;
@@ -17,8 +18,6 @@ use std::sync::Arc;
 
 /// While nothing changes, a segment says so this often, in milliseconds.
 const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
-/// A segment whose changes span more than this has the times of its epochs, if those are known to within as much.
-const TOLERANCE: Time = 2000;
 const PAGE_BYTES: usize = 8 << 20;
 const LOST_END: &str = "finds that its store has lost or damaged the end of its log";
 
@@ -43,6 +42,9 @@ pub struct Last {
     pub looked: Time,
     /// How far the wall clock was then ahead of log time.
     lead: Option<Time>,
+    /// Of the clocks, at that look.
+    #[serde(default)]
+    reading: Option<Reading>,
 }
 
 pub enum Outcome {
@@ -108,8 +110,8 @@ impl Survey {
     }
 }
 
-/// Saves all changes up to a fresh epoch.
-pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<Outcome> {
+/// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`].
+pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u64) -> Result<Outcome> {
     let (after, path, folder) = (end.epoch, segment_path(stream, end.epoch), changes_folder(stream, end.epoch));
     let previous = match end.last.after {
         Some(after) => store.sound_segment(stream, after).await?,
@@ -123,9 +125,13 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         Some(segment) if store.has_all(with_previous(&segment, end.last.previous)).await? => Some(segment),
         _ => None,
     };
-    let looked = store.now();
+    let monotonic = || step.gateway().host().now().as_millis() as Time;
+    let began = monotonic();
     let survey = Survey::take(step, after).await?;
-    let (epoch, now) = (survey.epoch, store.now());
+    let (asked, present) = (monotonic(), step.gateway().present(step.time_left()).await?);
+    let (epoch, now, answered) = (survey.epoch, present.time.0, monotonic());
+    let reading = Reading { time: now, reader, monotonic: answered, took: answered - asked };
+    let looked = now - (answered - began);
     if end.last.after.is_some() && previous.is_none() {
         return Ok(Outcome::Broken(LOST_END.into(), epoch));
     } else if survey.is_lost {
@@ -148,8 +154,10 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
             changes.push(Changes { index: index.id, object, mappings, digest: Some(digest) });
         }
     }
-    let (time, since) = (now.max(end.time), if end.last.looked > 0 { end.last.looked } else { end.time });
-    let is_long = time - since > TOLERANCE;
+    let set_by = reading.step_since(end.last.reading, end.time.max(end.last.looked));
+    let time = if set_by.is_some() { now } else { now.max(end.time) };
+    let since = if end.last.looked > 0 { end.last.looked } else { end.time };
+    let is_long = time - since > TOLERANCE || set_by.is_some();
     let mut lacks_changes = survey.lacks_changes;
     if survey.replacements.is_none() {
         lacks_changes |= is_long;
@@ -168,8 +176,9 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         && survey.replacements.as_ref().is_none_or(Replacements::is_empty);
     // Log time never runs fast, so with this lead no epoch seems earlier than it was.
     let lead = survey.times.iter().flatten().last().map(|(_, newest)| now - newest.0 as Time);
-    if is_quiet && time < end.time + BETWEEN_EMPTY_SEGMENTS {
-        return Ok(Outcome::EndsAt(End { last: Last { previous: None, looked, lead, ..end.last }, ..end }));
+    let last = Last { previous: None, looked, lead, reading: Some(reading), ..end.last };
+    if is_quiet && set_by.is_none() && time < end.time + BETWEEN_EMPTY_SEGMENTS {
+        return Ok(Outcome::EndsAt(End { last, ..end }));
     }
     let definitions = match known.filter(|_| previous.is_some()) {
         Some(object) => object.clone(),
@@ -192,7 +201,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let (mut times, mut untimed) = (Vec::new(), None);
     // Log time stands still while the coordinator has no leader, and nobody knows between which epochs that was.
     match lead.filter(|lead| is_exact && end.last.lead.is_some_and(|former| (lead - former).abs() <= TOLERANCE)) {
-        _ if is_quiet || !is_long => {}
+        _ if is_quiet || !is_long || set_by.is_some() => {}
         Some(lead) => {
             let within = survey.times.iter().flatten().filter(|it| it.0 <= epoch);
             times.extend(within.map(|&(epoch, time)| (epoch, time.0 as Time + lead)));
@@ -202,7 +211,7 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
     let own = tally(&folder, changes.iter().map(|it| &it.object).chain(&replaced).cloned());
     let tally = previous.iter().flat_map(|it| &it.interior).map(|it| it.tally).fold(own, u64::wrapping_add);
     let series = match previous.and_then(|it| it.interior) {
-        Some(Interior { series: (first, place), .. }) if is_exact && untimed.is_none() => (first, place + 1),
+        Some(Interior { series: (first, place), .. }) if is_exact && untimed.or(set_by).is_none() => (first, place + 1),
         _ => (after, 0),
     };
     let interior = Some(Interior {
@@ -215,11 +224,12 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
         realiased: survey.realiased,
         tally,
     });
-    let segment = Segment { after, epoch, time, definitions, changes, interior };
+    let segment =
+        Segment { after, epoch, time, definitions, changes, interior, log_time: Some(present.log_time), step: set_by };
     if !store.has_all(with_previous(&segment, end.last.after)).await? {
         return Err(fault(&store.name, "has lost files that were just written"));
     } else if store.create_root(&path, &segment).await? {
-        let last = Last { after: Some(after), previous: end.last.after, looked, lead };
+        let last = Last { after: Some(after), previous: end.last.after, ..last };
         return Ok(Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions)), last }));
     }
     // An earlier try may have written it, with another end.
@@ -233,8 +243,9 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End) -> Result<
 
 impl End {
     fn of_another_run(&self, segment: &Segment) -> End {
+        let reading = self.last.reading.filter(|_| segment.step.is_none());
         let last =
-            Last { after: Some(segment.after), previous: self.last.after, looked: segment.time, lead: self.last.lead };
+            Last { after: Some(segment.after), previous: self.last.after, looked: segment.time, reading, ..self.last };
         let definitions = self.definitions.clone().filter(|(_, object)| *object == segment.definitions);
         End { epoch: segment.epoch, time: segment.time, definitions, last }
     }

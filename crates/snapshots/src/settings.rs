@@ -1,6 +1,7 @@
 //! Where a gateway may keep snapshots. Endpoints, keys and folders come from here alone, never from a request, the
 //! catalog or the environment.
 
+use epochal_model::Epoch;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{
@@ -28,8 +29,8 @@ pub struct Settings {
     pub clients: BTreeMap<String, S3Client>,
     /// Buckets that take no client, such as the simulator's, by their names.
     pub open_buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
-    /// When the gateway started, in milliseconds since 1970. [`Snapshots::start`](crate::Snapshots::start) sets it.
-    pub started: i64,
+    /// The first fresh epoch that the gateway has seen. [`Snapshots::start`](crate::Snapshots::start) has it set.
+    pub first_epoch: OnceLock<Epoch>,
 }
 
 /// An S3-compatible store, and the keys to it.

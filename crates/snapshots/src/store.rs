@@ -81,11 +81,6 @@ impl Store {
         Store { name: name.into(), identity: 0, files, folder, host: host.clone() }
     }
 
-    /// By this gateway's wall clock.
-    pub fn now(&self) -> Time {
-        self.host.wall_clock().as_millis() as Time
-    }
-
     pub fn damaged(&self, path: &str, how: impl Display) -> Failure {
         Failure::new(500, DAMAGED, format!("[{}] is damaged: [{path}] {how}", self.name))
     }

@@ -3,7 +3,6 @@
 
 use crate::continuous::{self, Continuous};
 use crate::endpoints::{running_tasks, segment};
-use crate::format::Time;
 use crate::repository::Repository;
 use crate::{Snapshots, alarm};
 use epochal_api::request::{Deadline, Request};
@@ -14,24 +13,31 @@ use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tokio::time::Instant;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(3);
 
 /// A run that has no job.
 #[derive(Clone)]
 struct Missing {
-    since: Time,
+    since: Instant,
     /// What the last start answered with. That task has ended, and its key will start no other.
     task: String,
 }
 
 impl Snapshots {
     pub(crate) async fn supervise(self) {
+        while !self.settings.is_empty() && self.settings.first_epoch.get().is_none() {
+            match self.gateway.present(BETWEEN_LOOKS).await {
+                Ok(present) => _ = self.settings.first_epoch.set(present.epoch),
+                Err(_) => tokio::time::sleep(BETWEEN_LOOKS / 10).await,
+            }
+        }
         let mut missing = BTreeMap::new();
         loop {
             tokio::time::sleep(BETWEEN_LOOKS).await;
             if !self.gateway.has_repositories() {
-                *self.covered_until.lock() = None;
+                *self.last_lag.lock() = None;
             } else if let Err(failure) = self.look_after_backups(&mut missing).await {
                 tracing::debug!("the continuous backups cannot be looked after: {}", failure.reason);
             }
@@ -40,11 +46,7 @@ impl Snapshots {
 
     /// That of the continuous backup which is furthest behind.
     pub(crate) fn lag(&self) -> Duration {
-        Duration::from_millis(self.covered_until.lock().map_or(0, |until| (self.now() - until).max(0) as u64))
-    }
-
-    fn now(&self) -> Time {
-        self.gateway.host().wall_clock().as_millis() as Time
+        self.last_lag.lock().map_or(Duration::ZERO, |(lag, seen)| lag + seen.elapsed())
     }
 
     /// `missing` has the runs that had no job at the last look.
@@ -52,17 +54,18 @@ impl Snapshots {
         let mut wanted = Repository::all(&self.gateway, BETWEEN_LOOKS).await?;
         wanted.retain(|it| it.is_continuous);
         let tasks = running_tasks(&self.gateway, BETWEEN_LOOKS).await?;
-        let (were_missing, mut times) = (std::mem::take(missing), Vec::new());
+        let now = self.gateway.present(BETWEEN_LOOKS).await?.time.0;
+        let (were_missing, mut lags) = (std::mem::take(missing), Vec::new());
         for Repository { name, run, .. } in &wanted {
-            times.push(match tasks.get(&continuous::description(name, *run)) {
-                Some(task) => continuous::covered_until(task),
+            lags.push(match tasks.get(&continuous::description(name, *run)) {
+                Some(task) => continuous::lag(task, now),
                 None => {
-                    let first = || Missing { since: self.now(), task: String::new() };
-                    missing.entry(*run).or_insert(were_missing.get(run).cloned().unwrap_or_else(first)).since
+                    let first = || Missing { since: Instant::now(), task: String::new() };
+                    missing.entry(*run).or_insert(were_missing.get(run).cloned().unwrap_or_else(first)).since.elapsed()
                 }
             });
         }
-        *self.covered_until.lock() = times.into_iter().min();
+        *self.last_lag.lock() = lags.into_iter().max().map(|lag| (lag, Instant::now()));
         // The first time, the request that has defined it may be about to start it.
         wanted.retain(|it| missing.contains_key(&it.run) && were_missing.contains_key(&it.run));
         for repository in &wanted {
@@ -88,7 +91,7 @@ impl Snapshots {
             params: Params::parse(uri.query().unwrap_or_default())?,
             body: Default::default(),
             account: &self.gateway.pool().open(),
-            deadline: &Deadline::at(WallTime(self.now())),
+            deadline: &Deadline::at(WallTime(self.gateway.host().wall_clock().as_millis() as i64)),
             warnings: &Default::default(),
         };
         request.deadline.set(4 * BETWEEN_LOOKS);

@@ -138,6 +138,9 @@ impl Coordinator {
         rpc.serve_with(&this, |this, ReadHistory { after, epoch, catalog_version }| async move {
             this.read_at(epoch, |it| it.history_after(after, catalog_version)).await?
         });
+        rpc.serve_with(&this, async |this, ReadClock| {
+            epochal_model::WallTime(this.host.wall_clock().as_millis() as i64)
+        });
         rpc.serve_with(&this, Self::hold_renewal);
         host.spawn(this.clone().keep_renewals()).detach();
         host.spawn(this.clone().detect_failures()).detach();

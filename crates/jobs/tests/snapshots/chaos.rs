@@ -279,8 +279,7 @@ impl<'a> Owner<'a> {
         let (rig, epoch) = (self.rig, self.rig.contents("shop").await.0);
         // An idle log takes its time.
         rig.must(&format!("POST /{}/_doc", self.name), json!({})).await;
-        let now = rig.cluster.run_on(0, |gateway| async move { gateway.host().wall_clock().as_millis() as u64 });
-        let now = now.unwrap().await.unwrap();
+        let now = rig.true_time().await as u64;
         let has_caught_up = async || status_of_backup(rig).await["covered_time_in_millis"].as_u64() > Some(now);
         rig.until("the backup has caught up", has_caught_up).await;
         rig.must("PUT /_snapshot/vault", behind_s3(json!({"readonly": true}))).await;

@@ -104,8 +104,7 @@ fn a_time_in_an_outage_gives_the_writes_of_that_time() {
         for id in 0..4 {
             rig.must(&format!("PUT /shop/_doc/{id}"), json!({})).await;
             sleep(3 * SECOND).await;
-            let now = rig.cluster.run_on(0, |gateway| async move { gateway.host().wall_clock().as_millis() as u64 });
-            moments.push((now.unwrap().await.unwrap(), rig.contents("shop").await.1));
+            moments.push((rig.true_time().await, rig.contents("shop").await.1));
             sleep(SECOND).await;
         }
         rig.bucket.fail(0);

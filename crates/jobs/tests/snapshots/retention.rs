@@ -2,13 +2,13 @@
 
 use super::*;
 
-async fn add_vault_with(rig: &Rig<'_>, interval: &str, retention: &str) {
+pub async fn add_vault_with(rig: &Rig<'_>, interval: &str, retention: &str) {
     let settings = json!({"continuous": true, "snapshot_interval": interval, "retention": retention});
     rig.must("PUT /_snapshot/vault", vault(settings)).await;
 }
 
 /// The UUIDs of those that have ended, the oldest first.
-async fn snapshots(rig: &Rig<'_>) -> Vec<String> {
+pub async fn snapshots(rig: &Rig<'_>) -> Vec<String> {
     let all = rig.get("/_snapshot/vault/_all").await;
     let ended = all["snapshots"].as_array().unwrap().iter().filter(|it| it["state"] != "IN_PROGRESS");
     ended.map(|it| text(&it["uuid"])).collect()

@@ -16,6 +16,7 @@ mod writeback;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
 pub(crate) use maps::mapped_bytes;
+pub use process::uptime;
 pub(crate) use process::{RealProcess, tune};
 pub use threads::runtime_within;
 pub(crate) use threads::{PAGE_WAITERS, pool_size};

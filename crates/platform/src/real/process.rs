@@ -28,6 +28,12 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
+/// A clock that nobody can set. Unlike an `Instant`, it counts the time for which the machine sleeps.
+pub fn uptime() -> Duration {
+    let time = clock_gettime(CLOCK);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// The kernel ends idle connections whose peer has vanished, so that they need no timer of ours.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
@@ -131,8 +137,7 @@ impl Process for RealProcess {
     }
 
     fn now(&self) -> Duration {
-        let time = clock_gettime(CLOCK);
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        uptime()
     }
 
     fn wall_clock(&self) -> Duration {

@@ -2,15 +2,19 @@
 
 use crate::coverage::{Coverage, Range};
 use crate::format::*;
-use crate::store::{Store, Streams};
+use crate::store::{AT_ONCE, Store, Streams};
+use crate::timeline::{self, Era};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
 use epochal_model::{Epoch, IndexId};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, future::ready};
 
 /// The clocks of one cluster's gateways are taken to differ by no more.
 const MAX_SKEW: Time = 60_000;
+/// Where a log records no steps of the clock, so many segments on either side of a time are searched for signs of one.
+const NEIGHBOURS: usize = 4000;
 
 #[derive(Clone, Copy)]
 pub enum Moment {
@@ -59,9 +63,7 @@ impl Coverage {
     fn covers(&self, moment: Moment) -> bool {
         match moment {
             Moment::Epoch(epoch) => (self.bases[0].head.epoch..=self.last.epoch).contains(&epoch),
-            Moment::Time(time) => {
-                (self.bases[0].head.started..=self.last.time.max(self.bases[0].head.started)).contains(&time)
-            }
+            Moment::Time(time) => self.eras.iter().any(|it| it.contains(time)),
         }
     }
 
@@ -69,6 +71,7 @@ impl Coverage {
     fn precedes(&self, other: &Coverage) -> bool {
         let Head { epoch, started, .. } = other.bases[0].head;
         self.last.time <= started + if self.last.epoch < epoch { MAX_SKEW } else { 0 }
+            && self.bases.iter().all(|it| it.head.order() < other.bases[0].head.order())
     }
 
     /// Tells a client how to get a moment from this part.
@@ -78,7 +81,7 @@ impl Coverage {
             Some(Moment::Time(time)) => it.started <= time,
             None => true,
         });
-        let (name, Segment { epoch, time, .. }) = (&base.expect("the moment is covered").name, &self.last);
+        let (name, Segment { epoch, time, .. }) = (&base.unwrap_or(&self.bases[0].head).name, &self.last);
         format!("[{name}], whose log ends with epoch {epoch} at {}", iso(*time))
     }
 
@@ -103,11 +106,9 @@ impl Coverage {
         Ok(epoch)
     }
 
-    /// The last epoch that is known to be no later. A segment's time is never before that of the one before it.
-    async fn epoch_at(&self, store: &Store, time: Time) -> Result<Epoch> {
-        let bases = self.bases.iter().filter(|it| it.head.started <= time);
-        let (mut epoch, mut known) = bases.map(|it| (it.head.epoch, it.head.started)).max().unwrap_or_default();
-        let mut unknown = 0..self.afters.len();
+    /// The last epoch that is known to be no later by the clock of an era, and the place of the first segment that is later.
+    async fn epoch_at(&self, store: &Store, era: &Era, time: Time) -> Result<(Epoch, usize)> {
+        let ((mut epoch, mut known), mut unknown) = (era.from, era.places.clone());
         while !unknown.is_empty() {
             let middle = unknown.start.midpoint(unknown.end);
             match self.segment(store, middle).await? {
@@ -118,9 +119,17 @@ impl Coverage {
             }
         }
         // A segment whose reading was slow has a time that is later than the first epochs of the next.
-        for place in (unknown.start..self.afters.len()).take(2) {
+        for place in (unknown.start..era.places.end).take(2) {
             let segment = self.segment(store, place).await?;
-            if known != time && segment.untimed(known).is_some_and(|from| from < time) {
+            // A snapshot's time counts only where the log bears it out.
+            for Manifest { head, .. } in self.bases.iter().filter(|_| place == unknown.start) {
+                if head.epoch <= segment.epoch && (known..=time).contains(&head.started) {
+                    (epoch, known) = (epoch.max(head.epoch), head.started);
+                }
+            }
+            if segment.epoch < era.from.0 && segment.time > time + timeline::TOLERANCE {
+                return Err(refusal(store, "the clocks disagreed about that time; give an [epoch]".into()));
+            } else if known != time && segment.untimed(known).is_some_and(|from| from < time) {
                 let last = segment.epoch;
                 let reason = format!("at that time it was at some epoch from {epoch} to {last}; give an [epoch]");
                 return Err(refusal(store, reason));
@@ -129,7 +138,23 @@ impl Coverage {
             epoch = times.filter(|it| it.1 <= time).map(|it| it.0).fold(epoch, Epoch::max);
             known = segment.time;
         }
-        Ok(epoch)
+        Ok((epoch, unknown.start))
+    }
+
+    /// Whether the segments around a place show that a clock whose steps were not recorded may have been wrong at a time.
+    async fn is_doubtful(&self, store: &Store, place: usize, time: Time) -> Result<bool> {
+        let read = |reach: usize| {
+            let places = place.saturating_sub(reach)..self.afters.len().min(place + reach);
+            let read = move |place: usize| async move {
+                Result::Ok(store.sound_segment(&self.stream, self.afters[place]).await?.map(|it| (place, it)))
+            };
+            stream::iter(places).map(read).buffered(AT_ONCE).try_filter_map(|it| ready(Ok(it))).try_collect::<Vec<_>>()
+        };
+        let mut near = read(2).await?;
+        if near.iter().any(|(_, it)| it.log_time.is_none()) {
+            near = read(NEIGHBOURS).await?;
+        }
+        Ok(timeline::undated_times(&self.bases[0].head, &near).iter().any(|it| it.0 < time && time < it.1))
     }
 
     async fn origin(&self, store: &Store, epoch: Epoch) -> Result<Origin> {
@@ -172,6 +197,35 @@ impl Coverage {
             Ok(Origin { doubt: (!last.is_exact(&earlier)).then_some((earlier, reason)), ..origin })
         }
     }
+}
+
+/// The epoch of a time that some parts of logs cover, unless a clock may have been wrong.
+async fn epoch_of(store: &Store, parts: &[&Coverage], time: Time) -> Result<Epoch> {
+    let (mut epochs, mut is_sure) = (Vec::new(), true);
+    for part in parts {
+        for era in part.eras.iter().filter(|it| it.contains(time)) {
+            let (epoch, place) = part.epoch_at(store, era, time).await?;
+            is_sure = is_sure && era.is_trusted() && !part.is_doubtful(store, place, time).await?;
+            epochs.push(epoch);
+        }
+    }
+    epochs.dedup();
+    if let ([epoch], true) = (&epochs[..], is_sure) {
+        return Ok(*epoch);
+    }
+    let epochs = Vec::from_iter(epochs.iter().map(Epoch::to_string)).join(" and at epoch ");
+    let reason = format!(
+        "the clock has been set, or may have been, so that time is in doubt: it showed that at epoch {epochs}; give an [epoch]"
+    );
+    Err(refusal(store, reason))
+}
+
+/// Tells a client where the clock has skipped a time, if it has.
+fn skipping(all: &[Coverage], moment: Option<Moment>) -> Option<String> {
+    let Some(Moment::Time(time)) = moment else { return None };
+    let pair = all.iter().flat_map(|it| it.eras.windows(2)).rfind(|it| it[0].to.1 < time && time < it[1].from.1)?;
+    let (before, after) = (pair[0].to.0, pair[1].from.0);
+    Some(format!("the clock was set past that time, between epochs {before} and {after}; give an [epoch]"))
 }
 
 fn refusal(store: &Store, reason: String) -> Failure {
@@ -221,19 +275,20 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
     let (all, streams) = Coverage::checked(store, &manifests, snapshot.is_none()).await?;
     let fitting = Vec::from_iter(all.iter().filter(|it| moment.is_none_or(|moment| it.covers(moment))));
     let Some(coverage) = fitting.last() else {
+        let why = skipping(&all, moment).map(|reason| reason + "; ").unwrap_or_default();
         let covered = if all.is_empty() {
             "nothing".into()
         } else {
             Vec::from_iter(all.iter().flat_map(|it| &it.ranges).map(Range::describe)).join(", ")
         };
-        return Err(refusal(format!("that moment cannot be restored: the continuous backup covers {covered}")));
+        return Err(refusal(format!("that moment cannot be restored: {why}the continuous backup covers {covered}")));
     };
     let is_beyond = |it: &&Manifest| {
         let is_covered =
             |part: &Coverage| is_stream_of(&part.stream, it.head.cluster) && it.head.epoch <= part.last.epoch;
         moment.is_none() && it.head.is_automatic() && !all.iter().any(is_covered)
     };
-    let beyond = manifests.iter().filter(is_beyond).rfind(|it| it.head.started >= coverage.bases[0].head.started);
+    let beyond = manifests.iter().filter(is_beyond).rfind(|it| it.head.order() >= coverage.bases[0].head.order());
     // Whoever has a log of their own here may well mean an epoch of that.
     let own = all.iter().filter(|it| it.bases[0].head.cluster == cluster);
     let bases = fitting.iter().copied().chain(own).map(|it| &it.bases[0]).chain(beyond);
@@ -250,13 +305,13 @@ pub async fn find(store: &Store, cluster: u64, snapshot: Option<&str>, moment: O
     if let Some(rival) = fitting.iter().rfind(is_rival) {
         let [one, other] = [rival, coverage].map(|it| it.offer(moment));
         return Err(refusal(format!(
-            "it has the logs of several copies of one cluster; name a snapshot to go on from, and an [epoch]: {one}, or {other}"
+            "it has the logs of several copies of one cluster, or its clocks were set back; name a snapshot to go on from, and an [epoch]: {one}, or {other}"
         )));
     }
     let epoch = match moment {
         None => coverage.last_saved(store).await?,
         Some(Moment::Epoch(epoch)) => epoch,
-        Some(Moment::Time(time)) => coverage.epoch_at(store, time).await?,
+        Some(Moment::Time(time)) => epoch_of(store, &fitting, time).await?,
     };
     match beyond {
         Some(snapshot) => check_is_last(store, snapshot, &streams).await.map(|()| Origin::of(snapshot)),
