@@ -56,6 +56,7 @@ const _: () =
 
 pub use address::{ADDRESS_ORDER, address_in_order, address_range, spell_address};
 pub use analysis::{Analysis, Covered};
+pub use analyzer::Substitution;
 pub use analyzer::{
     Analyzer, MAX_BYTES_OF_AUTOMATA, MAX_SEARCH_COST, Normalizers, Purpose, Token, automaton_bytes, inspect_analysis,
     normalized, parse_analyzers, parse_restored_analyzers,

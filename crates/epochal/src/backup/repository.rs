@@ -50,7 +50,7 @@ pub fn restore(
         ("time", json!(time)),
         ("indices", json!(index)),
         ("rename_pattern", json!(new_name.as_ref().map(|_| ".+"))),
-        ("rename_replacement", json!(new_name.as_ref().map(|name| name.replace('$', "$$")))),
+        ("rename_replacement", json!(new_name.as_ref().map(|name| name.replace('\\', r"\\").replace('$', r"\$")))),
         ("include_aliases", json!(new_name.is_none())),
         ("include_global_state", json!(index.is_none())),
     ];

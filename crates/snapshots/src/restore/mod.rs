@@ -7,6 +7,7 @@
 mod global_state;
 mod load;
 mod moment;
+mod renaming;
 mod replay;
 
 pub use global_state::is_saved_template;
@@ -14,8 +15,8 @@ pub use global_state::is_saved_template;
 use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{
-    has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits,
-    suspend_rules, with_first_options,
+    has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, suspend_limits, suspend_rules,
+    with_first_options,
 };
 use crate::repository::{Repository, names_in};
 use crate::segments::fresh;
@@ -25,13 +26,13 @@ use epochal_api::LATE_INDEX_OPTIONS;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_dsl::json::{self, Object as Body};
+use epochal_dsl::json;
 use epochal_gateway::{Gateway, JobEffect, JobInfo, Reader};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
 use epochal_platform::Task;
 use moment::{Moment, Origin};
-use regex::Regex;
+use renaming::Renaming;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,8 +58,6 @@ pub struct Restore {
     only_adds: bool,
     plan: Option<Plan>,
 }
-
-struct Renaming(Option<(Regex, String)>);
 
 /// What a run has read of the repository, and done to the indexes.
 struct Plan {
@@ -181,6 +180,7 @@ impl Job for Restore {
         }
         let plan = self.plan(store, &origin, job).await?;
         let chosen = &plan.chosen;
+        chosen.iter().try_for_each(|(_, it)| self.aliases_of(&it.json()?).map(drop))?;
         let taken = |reader: Reader| async move {
             let aliases = BTreeSet::from_iter(reader.aliases().map(|(alias, _)| &alias.name));
             Ok(chosen.iter().map(|it| it.0.clone()).find(|name| aliases.contains(name) || reader.index(name).is_ok()))
@@ -227,7 +227,9 @@ impl Job for Restore {
         }
         if self.plan.as_ref().is_none_or(|plan| plan.job != progress.job) {
             let store = progress.repository.open(&self.settings, step.gateway()).await?;
-            self.plan = Some(self.plan(store, &progress.origin, progress.job).await?);
+            let plan = self.plan(store, &progress.origin, progress.job).await?;
+            check_names(step, &plan, &progress.made).await?;
+            self.plan = Some(plan);
         }
         // After a failure it is read anew, since it may no longer know what the indexes have been given.
         let mut plan = self.plan.take().expect("it has just been made");
@@ -361,13 +363,17 @@ impl Restore {
         }
         let mut chosen = BTreeMap::new();
         for name in names {
-            let new = self.renaming.apply(name);
+            let new = self.renaming.apply(name)?;
             check_index_name(&new)?;
             if chosen.insert(new.clone(), definitions.indexes[name].clone()).is_some() {
                 return Err(self.refusal(&format!("several indexes would be renamed to [{new}]")));
             }
         }
         Ok(chosen.into_iter().collect())
+    }
+
+    fn aliases_of(&self, definition: &Json) -> Result<serde_json::Map<String, Json>> {
+        self.aliases.as_ref().map_or(Ok(Default::default()), |it| it.aliases(definition))
     }
 
     async fn create(&self, step: &Step, plan: &Plan, place: usize) -> Result<IndexId> {
@@ -377,8 +383,7 @@ impl Restore {
         }
         let definition = definition.json()?;
         let (settings, _) = suspend_limits(&definition);
-        let saved = saved_aliases(&definition).into_iter();
-        let aliases = Json::from_iter(saved.filter_map(|(name, it)| Some((self.aliases.as_ref()?.apply(&name), it))));
+        let aliases = self.aliases_of(&definition)?;
         let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
         let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
         let created = send(step, &format!("/{}?ignore_templates", segment(name)), &blank).await;
@@ -398,25 +403,6 @@ impl Restore {
     fn failed(&self, status: u16, reason: &str) -> Stage<Progress> {
         let reason = format!("the {} has failed: {reason}", self.description());
         Stage::ended(Failure::new(if status < 429 { 400 } else { 500 }, "snapshot_restore_exception", reason).into())
-    }
-}
-
-impl Renaming {
-    fn take(body: &mut Body, pattern: &str, replacement: &str) -> Result<Renaming> {
-        match (body.read(pattern, json::string)?, body.read(replacement, json::string)?) {
-            (None, None) => Ok(Renaming(None)),
-            (Some(text), Some(replacement)) => {
-                let regex = Regex::new(&text).map_err(|error| Failure::illegal(format!("[{pattern}]: {error}")))?;
-                // As in Java, `$1_old` is the first group and then `_old`.
-                let replacement = Regex::new(r"\$([0-9])").expect("it is valid").replace_all(&replacement, "$${${1}}");
-                Ok(Renaming(Some((regex, replacement.into()))))
-            }
-            _ => Err(Failure::illegal(format!("[{pattern}] and [{replacement}] go together"))),
-        }
-    }
-
-    fn apply(&self, name: &str) -> String {
-        self.0.as_ref().map_or(name.into(), |(regex, replacement)| regex.replace_all(name, replacement).into())
     }
 }
 
@@ -487,6 +473,18 @@ async fn send(step: &Step, url: &str, body: &Json) -> Result<()> {
 async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {
     let look = |reader: Reader| async move { Ok(reader.index(name).ok().map(|index| index.id)) };
     Ok(step.request().read(fresh(step), look).await?.value)
+}
+
+/// An index is known by its place among the new names. A run of another build may have read the renaming otherwise.
+async fn check_names(step: &Step, plan: &Plan, made: &[IndexId]) -> Result<()> {
+    let look = |reader: Reader| async move {
+        let planned = BTreeMap::from_iter(made.iter().zip(&plan.chosen).map(|(id, (name, _))| (id, name)));
+        Ok(reader.indexes().iter().all(|index| planned.get(&index.id).is_none_or(|name| **name == index.name)))
+    };
+    match step.request().read(fresh(step), look).await?.value {
+        true => Ok(()),
+        false => Err(Failure::illegal("a gateway of another release has begun it under other names, so send it again")),
+    }
 }
 
 async fn change_fills(step: &Step, change: FillChange) -> Result<()> {
@@ -575,10 +573,4 @@ async fn discard(step: &Step, progress: &Progress) -> Result<()> {
         }
     }
     Ok(())
-}
-
-#[test]
-fn a_replacement_names_groups_as_in_java() {
-    let mut body = Body::new("restore", json!({"pattern": "(.+)-(.+)", "replacement": "$2_of_$1x"})).unwrap();
-    assert_eq!(Renaming::take(&mut body, "pattern", "replacement").unwrap().apply("shop-7"), "7_of_shopx");
 }

@@ -39,6 +39,7 @@ pub use inspection::inspect_analysis;
 pub use normalize::Normalizers;
 pub(crate) use pattern::WholeName;
 pub use pattern::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
+pub use settings::Substitution;
 pub use settings::{parse_analyzers, parse_restored_analyzers};
 use shingles::LeadingGaps;
 use std::borrow::Cow;

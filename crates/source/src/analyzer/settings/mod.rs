@@ -4,6 +4,7 @@ mod built_in;
 mod char_filters;
 mod filters;
 mod options;
+mod substitution;
 mod tokenizers;
 
 use super::Analyzer;
@@ -17,6 +18,7 @@ use epochal_model::{AnalysisRules, Analyzers, CharFilter, Error, Pipeline, Token
 pub(super) use options::Options;
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
+pub use substitution::Substitution;
 
 /// They are kept in the coordinator's log and in every node's memory.
 const MAX_DEFINITION_BYTES: usize = 256 << 10;
