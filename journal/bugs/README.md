@@ -601,3 +601,4 @@ One file for each bug, as above.
 - [A clock that goes back can hide a fork of tenures](v9-a-clock-that-goes-back-hides-a-fork.md)
 - [What tenures and moving back broke](v9-what-tenures-broke.md)
 - [A restore renamed by other rules than Java's](v10-a-restore-renamed-by-other-rules.md)
+- [Every user could read a backup](v10-every-user-could-read-a-backup.md)

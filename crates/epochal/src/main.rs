@@ -73,6 +73,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    epochal_platform::make_files_private();
     let matches = local_path::check_arguments(Cli::command()).get_matches_from(arguments());
     match run(Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub const FORMAT: u32 = 1;
+pub const FOLDERS: [&str; 5] = ["snapshots", "anchors", "objects", "log", "changes"];
 /// How the names of the snapshots that a continuous backup takes begin.
 pub const AUTOMATIC: &str = "continuous-";
 pub const UUID_DIGITS: usize = 32;

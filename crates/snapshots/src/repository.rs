@@ -1,7 +1,8 @@
 //! A repository's definition, as the catalog keeps it.
 
 use crate::Settings;
-use crate::store::{Store, fault};
+use crate::format::FOLDERS;
+use crate::store::{MARK, Store, fault};
 use epochal_api::request::Request;
 use epochal_api::route::segments;
 use epochal_dsl::failure::{Failure, Result};
@@ -117,9 +118,15 @@ impl Repository {
         gateway: &Gateway,
         may_create: bool,
     ) -> std::result::Result<Store, String> {
-        let (settings, place) = (settings.clone(), self.place.clone());
+        let (settings, place, is_read_only) = (settings.clone(), self.place.clone(), self.is_read_only);
         let connect = move || match place {
-            Place::Folder(location) => settings.folder(&location, may_create).map(|(files, path)| (files, Some(path))),
+            Place::Folder(location) => {
+                let (files, path) = settings.folder(&location, may_create)?;
+                if !is_read_only && path.join(MARK).exists() {
+                    FOLDERS.iter().for_each(|folder| epochal_platform::close_to_others(&path.join(folder)));
+                }
+                Ok::<_, String>((files, Some(path)))
+            }
             Place::Bucket { client, bucket, base_path } => {
                 Ok((Arc::new(PrefixStore::new(settings.bucket(&client, &bucket)?, base_path)) as _, None))
             }

@@ -21,7 +21,7 @@ use std::{fmt::Display, io, path::PathBuf, sync::Arc};
 /// However a store trickles or hangs, a call ends by then.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const ZSTD_LEVEL: i32 = 3;
-const MARK: &str = "repository.json";
+pub const MARK: &str = "repository.json";
 /// How many small files are read at once.
 pub const AT_ONCE: usize = 16;
 pub const IF_ABSENT: &str = "all gateways must share its storage, and have it mounted. If its files are gone for good, \

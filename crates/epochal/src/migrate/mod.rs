@@ -17,10 +17,9 @@ use anyhow::{Context, Result, bail, ensure};
 use private_cluster::PrivateCluster;
 use serde::de::IgnoredAny;
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{Write, stderr, stdout};
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -67,7 +66,7 @@ pub fn run(Options { from, to, with }: &Options) -> Result<()> {
     ensure!(!work.exists(), "{} belongs to another migration; delete it if that has ended", work.display());
     fs::create_dir(&work).with_context(|| format!("making {}", work.display()))?;
     let migration = Migration { nodes, is_launched, work };
-    let migrated = migration.make(from, &to, with);
+    let migrated = migration.make(&to, with);
     let removed = fs::remove_dir_all(&migration.work);
     migrated.with_context(|| format!("the migration failed, and {} is unchanged", from.display()))?;
     removed.with_context(|| format!("{} is ready, but {} is left", to.display(), migration.work.display()))?;
@@ -77,13 +76,9 @@ pub fn run(Options { from, to, with }: &Options) -> Result<()> {
 }
 
 impl Migration {
-    fn make(&self, from: &Path, to: &Path, old_program: &Path) -> Result<()> {
+    fn make(&self, to: &Path, old_program: &Path) -> Result<()> {
         let [old, backup, new] = ["old", "backup", "new"].map(|name| self.work.join(name));
-        // Whoever could not read the old directory must not find its documents here.
         fs::create_dir(&new)?;
-        for dir in [&self.work, &new] {
-            fs::set_permissions(dir, Permissions::from_mode(from.metadata()?.permissions().mode() | 0o700))?;
-        }
 
         writeln!(stderr(), "Copying the old directory, and backing the copy up with {}", old_program.display())?;
         for Node { name, data, .. } in self.nodes.iter().filter(|node| node.data.exists()) {

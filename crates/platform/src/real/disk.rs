@@ -57,7 +57,9 @@ fn names_in(dir: &Path, is_wanted: impl Fn(&fs::FileType) -> bool) -> io::Result
 
 impl Disk for RealDisk {
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
+        fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })?;
+        super::close_to_others(path);
+        Ok(())
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {

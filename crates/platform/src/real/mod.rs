@@ -8,6 +8,7 @@ mod disk;
 mod maps;
 mod names;
 mod parallel;
+mod privacy;
 mod process;
 mod reaper;
 mod threads;
@@ -16,6 +17,7 @@ mod writeback;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
 pub(crate) use maps::mapped_bytes;
+pub use privacy::{close_to_others, make_files_private};
 pub use process::uptime;
 pub(crate) use process::{RealProcess, tune};
 pub use threads::runtime_within;
