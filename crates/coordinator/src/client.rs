@@ -9,7 +9,7 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, SpaceReport};
 use crate::tuning::client::{
-    CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_PATIENCE, RETRY,
+    CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_TIMEOUT, RETRY,
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
 use crate::{JobId, JobInfo, JobRequest};
@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Each attempt to register is an entry of the log, and a successor may be down for minutes.
 const PAUSE_FOR_SUCCESSOR: Duration = Duration::from_secs(2);
-const REGISTRATION_PATIENCE: Duration = Duration::from_secs(10);
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Talks to the coordinator's members, and remembers the newest things that they have said.
 pub struct Client {
@@ -193,7 +193,7 @@ impl Client {
             });
             let answer = tokio::select! {
                 biased;
-                answer = self.ask_leader(operation, Instant::now() + REGISTRATION_PATIENCE) => answer,
+                answer = self.ask_leader(operation, Instant::now() + REGISTRATION_TIMEOUT) => answer,
                 never = self.look_past_the_order_of_seeds() => match never {},
             };
             match answer {
@@ -234,14 +234,14 @@ impl Client {
 
     /// A machine that was replaced, or whose disk was moved to another, may come back with an empty disk just while its successor restarts.
     async fn why_not_replace(&self, member: &Member) -> Option<String> {
-        let ask = |patience| async move {
-            let calls = self.members.iter().map(|member| timeout(patience, self.rpc.call(member, &ReadOverview(0))));
+        let ask = |max_wait| async move {
+            let calls = self.members.iter().map(|member| timeout(max_wait, self.rpc.call(member, &ReadOverview(0))));
             Vec::from_iter(join_all(calls).await.into_iter().filter_map(|reply| reply.ok()?.ok()))
         };
         // A silent member is not waited for long, unless that is because our own link is slow.
         let mut overviews = ask(CALM_RETRY).await;
         if overviews.len() < self.majority() {
-            overviews = ask(REGISTRATION_PATIENCE).await;
+            overviews = ask(REGISTRATION_TIMEOUT).await;
         }
         if overviews.len() < self.majority() {
             return Some("no majority of the coordinator is in reach".into());
@@ -318,11 +318,11 @@ impl Client {
         join_all(self.members.iter().map(ask).collect::<Vec<_>>()).await;
     }
 
-    /// Tells the members that a data node is alive, and learns of changes. Each has `patience` to answer.
-    pub async fn check_in(&self, node: NodeId, patience: Duration) {
+    /// Tells the members that a data node is alive, and learns of changes. Each has `max_wait` to answer.
+    pub async fn check_in(&self, node: NodeId, max_wait: Duration) {
         let request = &CheckIn { node, roster: self.roster().version };
         let tell = async |member| {
-            if let Ok(Ok((sealed, roster))) = timeout(patience, self.rpc.call(member, request)).await {
+            if let Ok(Ok((sealed, roster))) = timeout(max_wait, self.rpc.call(member, request)).await {
                 self.learn_sealed(sealed);
                 self.learn_roster(roster);
             }
@@ -372,14 +372,14 @@ impl Client {
     }
 
     /// Tells how many bytes writes may still take on a node's disk, and gives the same for the feeds of all partitions.
-    pub async fn share_headroom(&self, node: NodeId, bytes: u64, patience: Duration) -> Option<Headroom> {
+    pub async fn share_headroom(&self, node: NodeId, bytes: u64, max_wait: Duration) -> Option<Headroom> {
         // A member that cannot hear some node takes it to be out of action.
-        self.ask_majority(&ShareHeadroom { node, bytes }, patience).await?.into_iter().max()?
+        self.ask_majority(&ShareHeadroom { node, bytes }, max_wait).await?.into_iter().max()?
     }
 
     /// Those of these indexes that exist, with all the changes that a client may have seen.
-    pub async fn indexes(&self, ids: BTreeSet<IndexId>, patience: Duration) -> Option<Vec<Arc<Index>>> {
-        let replies = self.ask_majority(&ReadIndexes(ids), patience).await?;
+    pub async fn indexes(&self, ids: BTreeSet<IndexId>, max_wait: Duration) -> Option<Vec<Arc<Index>>> {
+        let replies = self.ask_majority(&ReadIndexes(ids), max_wait).await?;
         replies.into_iter().max_by_key(|&(version, _)| version).map(|(_, indexes)| indexes)
     }
 
@@ -420,10 +420,10 @@ impl Client {
         (0..self.members.len()).map(ask).collect::<FuturesUnordered<_>>().next().await.unwrap_or_default()
     }
 
-    async fn ask_majority<R: Request>(&self, request: &R, patience: Duration) -> Option<Vec<R::Reply>> {
+    async fn ask_majority<R: Request>(&self, request: &R, max_wait: Duration) -> Option<Vec<R::Reply>> {
         let calls: FuturesUnordered<_> = self.members.iter().map(|it| self.rpc.call(it, request)).collect();
         let replies = calls.filter_map(|reply| ready(reply.ok())).take(self.majority()).collect::<Vec<_>>();
-        timeout(patience, replies).await.ok().filter(|replies| replies.len() == self.majority())
+        timeout(max_wait, replies).await.ok().filter(|replies| replies.len() == self.majority())
     }
 
     async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
@@ -434,12 +434,12 @@ impl Client {
     }
 
     /// What each member knows, if it answers in time.
-    pub async fn overviews(&self, patience: Duration) -> Vec<Option<Overview>> {
+    pub async fn overviews(&self, max_wait: Duration) -> Vec<Option<Overview>> {
         let request = ReadOverview(self.roster().version);
         let calls = self
             .members
             .iter()
-            .map(|member| timeout(self.rpc.patience_with(member, patience), self.rpc.call(member, &request)));
+            .map(|member| timeout(self.rpc.timeout_for(member, max_wait), self.rpc.call(member, &request)));
         let overviews: Vec<_> = join_all(calls).await.into_iter().map(|reply| reply.ok()?.ok()).collect();
         overviews.iter().flatten().for_each(|overview| self.learn_roster(overview.roster.clone()));
         overviews
@@ -467,7 +467,7 @@ impl Client {
     /// Keeps a pin open for at least this long from now, and tells whether it was still open.
     pub async fn renew(&self, pin: Pin, keep_alive: Duration, deadline: Instant) -> Result<bool, Unanswered> {
         let held = async {
-            sleep(RENEWAL_PATIENCE).await;
+            sleep(RENEWAL_TIMEOUT).await;
             let request = HoldRenewal { pin, keep_alive };
             let replies: FuturesUnordered<_> = self.members.iter().map(|it| self.rpc.call(it, &request)).collect();
             let needed = self.majority();

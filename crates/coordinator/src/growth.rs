@@ -15,7 +15,7 @@ pub struct Growth {
     /// One for each index.
     pub changes: Vec<(Target, MappingChange)>,
     /// Why its gateway expects the fields to be stored.
-    pub premise: Premise,
+    pub read_set: ReadSet,
 }
 
 /// How far a write can change what becomes of a later one to its document. Each includes those before it.
@@ -43,7 +43,7 @@ pub struct Footprint {
 
 /// That some documents have had no write that matters since they were read.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Premise {
+pub struct ReadSet {
     /// When that was.
     pub epoch: Epoch,
     /// Those whose writes bring a field, each with the least impact that matters.
@@ -52,10 +52,10 @@ pub struct Premise {
     indexes: BTreeMap<IndexId, Impact>,
 }
 
-impl Premise {
+impl ReadSet {
     /// One of no document.
-    pub fn at(epoch: Epoch) -> Premise {
-        Premise { epoch, ..Premise::default() }
+    pub fn at(epoch: Epoch) -> ReadSet {
+        ReadSet { epoch, ..ReadSet::default() }
     }
 
     /// Adds a document, with the least impact that matters.
@@ -93,7 +93,7 @@ impl Intent {
     /// Whether it is to be decided again, since it was overtaken and its documents have been read anew.
     pub(crate) fn supersedes(&self, earlier: &Outcome) -> bool {
         let (Intent::Write(batch), Outcome::Overtaken(read)) = (self, earlier) else { return false };
-        batch.growth.0.as_ref().is_some_and(|growth| growth.premise.epoch > *read)
+        batch.growth.0.as_ref().is_some_and(|growth| growth.read_set.epoch > *read)
     }
 }
 

@@ -29,7 +29,7 @@ pub use catalog::{
 };
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::{Config as Seat, Tenures, VACATE_AFTER};
-pub use growth::{DocumentHash, Footprint, Growth, Impact, MAX_LISTED_DOCUMENTS, Premise};
+pub use growth::{DocumentHash, Footprint, Growth, Impact, MAX_LISTED_DOCUMENTS, ReadSet};
 pub use job::{
     Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
     NewJob, RunId, Switch,

@@ -333,7 +333,7 @@ pub enum Outcome {
     Ticked(Option<WallTime>),
     /// Where a job stands.
     Job(Box<JobState>),
-    /// Nothing was done, as the batch's [premise](crate::Premise) of this epoch may not hold. It may be proposed again under
+    /// Nothing was done, as the batch's [read set](crate::ReadSet) of this epoch may not hold. It may be proposed again under
     /// the same id, with that of a later epoch. From cluster version 9.
     Overtaken(Epoch),
 }

@@ -62,11 +62,11 @@ pub mod client {
     pub const HEDGE_FOR_A_BYTE: Duration = Duration::from_micros(4);
     pub const MAX_HEDGE_FOR_SIZE: Duration = Duration::from_secs(1);
     /// How long a search waits for the leader to renew its pin, before it has the members hold the renewal.
-    pub const RENEWAL_PATIENCE: Duration = Duration::from_millis(30);
+    pub const RENEWAL_TIMEOUT: Duration = Duration::from_millis(30);
     pub const RETRY: Duration = Duration::from_millis(20);
     /// Attempts after which an election would be over, so that asking often no longer helps.
     pub const EAGER_ATTEMPTS: usize = 40;
     pub const CALM_RETRY: Duration = Duration::from_millis(250);
     /// How long a member may take to answer at one address, before it is looked for at another.
-    pub const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+    pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 }

@@ -4,17 +4,17 @@
 //! registered. But the original's roster has none of the copy's.
 
 use crate::messages::ReadOverview;
-use crate::tuning::client::PROBE_PATIENCE;
+use crate::tuning::client::PROBE_TIMEOUT;
 use epochal_platform::rpc::{Peer, Rpc};
 use tokio::time::timeout;
 
 /// Whether a member knows neither this node's address nor any of its seeds. `None` if it cannot tell yet.
 pub(crate) async fn is_of_a_twin(rpc: &Rpc, seeds: &[String], member: &Peer) -> Option<bool> {
-    let overview = timeout(PROBE_PATIENCE, rpc.call(member, &ReadOverview(0))).await.ok()?.ok()?;
+    let overview = timeout(PROBE_TIMEOUT, rpc.call(member, &ReadOverview(0))).await.ok()?.ok()?;
     let roster = overview.roster.filter(|roster| roster.layout.is_some())?;
     if roster.members().any(|(_, node)| *node.address == **rpc.address() || seeds.contains(&node.address)) {
         return Some(false);
     }
     // The old address of one of our own may still lead to it, but it introduces itself by the new one.
-    timeout(PROBE_PATIENCE, rpc.finds_running(member)).await.ok()?.then_some(true)
+    timeout(PROBE_TIMEOUT, rpc.finds_running(member)).await.ok()?.then_some(true)
 }

@@ -27,7 +27,7 @@ pub struct Budget {
     open_left: u64,
     requests: Vec<Request>,
     /// What the caller is willing to spend just now. Unlike the rest, it has no effect on any outcome.
-    patience: u64,
+    max_cost: u64,
     has_given_up: bool,
     reissue_cost: u64,
     distinct_keywords: usize,
@@ -86,15 +86,15 @@ impl ForOutgrown {
 pub struct Payer(usize);
 
 impl Budget {
-    /// If the epoch turns out to cost more than `patience`, the budget [gives up](Self::has_given_up).
-    pub fn new(reserve: u64, patience: u64) -> Budget {
+    /// If the epoch turns out to cost more than `max_cost`, the budget [gives up](Self::has_given_up).
+    pub fn new(reserve: u64, max_cost: u64) -> Budget {
         let shared = reserve / 3;
         Budget {
             shared,
             shared_left: shared,
             open_left: reserve - shared,
             requests: Vec::new(),
-            patience,
+            max_cost,
             has_given_up: false,
             reissue_cost: 0,
             distinct_keywords: 0,
@@ -108,9 +108,9 @@ impl Budget {
     }
 
     /// One for the same requests that refuses nothing, unless it gives up. It is not for reissues.
-    pub(crate) fn speculative(&self, patience: u64) -> Budget {
+    pub(crate) fn speculative(&self, max_cost: u64) -> Budget {
         let request = Request { grant: Grant { allowance: u64::MAX, ..Grant::default() }, shared_drawn: 0, spent: 0 };
-        Budget { requests: vec![request; self.requests.len()], bills: Some(Vec::new()), ..Budget::new(0, patience) }
+        Budget { requests: vec![request; self.requests.len()], bills: Some(Vec::new()), ..Budget::new(0, max_cost) }
     }
 
     /// Pays for all that was done on a speculative budget, or for nothing if any item would have come out otherwise.
@@ -138,7 +138,7 @@ impl Budget {
     pub(crate) fn left(&self) -> u64 {
         let sum = |part: fn(&Grant) -> u64| self.requests.iter().map(|it| part(&it.grant)).fold(0, u64::saturating_add);
         let of_reserve = sum(|grant| grant.max_draw).min(self.shared_left + self.open_left);
-        sum(|grant| grant.allowance).saturating_add(of_reserve).min(self.patience)
+        sum(|grant| grant.allowance).saturating_add(of_reserve).min(self.max_cost)
     }
 
     /// Adds a request. All are added before any spends.
@@ -148,14 +148,14 @@ impl Budget {
         Payer(self.requests.len() - 1)
     }
 
-    /// Whether the outcomes are void, and the epoch has to be begun again with more patience.
+    /// Whether the outcomes are void, and the epoch has to be begun again with a higher limit.
     pub fn has_given_up(&self) -> bool {
         self.has_given_up
     }
 
     /// The most that a request's next item may cost, if so much is [prepaid](epochal_model::Prepaid).
     pub(crate) fn available(&self, payer: Payer, prepaid: u64) -> u64 {
-        self.patience.min(if self.bills.is_some() { MAX_SPECULATIVE_ITEM } else { self.affordable(payer, prepaid) })
+        self.max_cost.min(if self.bills.is_some() { MAX_SPECULATIVE_ITEM } else { self.affordable(payer, prepaid) })
     }
 
     /// See [`Grant::outgrown`].
@@ -197,7 +197,7 @@ impl Budget {
         *shared_drawn += of_share;
         self.shared_left -= of_share;
         self.open_left = self.open_left.saturating_sub(drawn - of_share);
-        self.patience = self.patience.saturating_sub(cost);
+        self.max_cost = self.max_cost.saturating_sub(cost);
     }
 
     /// Gives the cost of those that the epoch did not have yet.
@@ -236,7 +236,7 @@ impl Budget {
     /// that a client which sends them again finds its writes to a document in their order. One that is prepaid does not,
     /// but then the earlier writes to its document are prepaid too.
     pub(crate) fn refuse(&mut self, payer: Payer, prepaid: u64) -> Error {
-        if self.patience < self.affordable(payer, prepaid) || self.bills.is_some() {
+        if self.max_cost < self.affordable(payer, prepaid) || self.bills.is_some() {
             self.has_given_up = true;
         }
         self.requests[payer.0].grant = Grant::default();

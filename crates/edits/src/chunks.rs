@@ -56,14 +56,14 @@ impl Editor<'_> {
         };
 
         // Together they spend no more than the epoch could, and none begins once one has found its part too small.
-        let patience = budget.left() / chunks.len() as u64;
+        let max_cost = budget.left() / chunks.len() as u64;
         let is_overseen = self.oversight.as_ref().is_some_and(|it| it.has_a_say_in(index.id));
         let is_hopeless = AtomicBool::new(host.parallelism() == 1 || is_overseen);
         let speculated = host.in_parallel(&chunks, |chunk| {
             if is_hopeless.load(Relaxed) || chunk.items.iter().any(|(item, _)| item.action == Action::Reissue) {
                 return None;
             }
-            let mut notes = budget.speculative(patience);
+            let mut notes = budget.speculative(max_cost);
             let edited = apply(&mut Editor::default(), chunk, &mut notes);
             is_hopeless.fetch_or(notes.has_given_up(), Relaxed);
             (!notes.has_given_up()).then_some((edited, notes))

@@ -3,7 +3,7 @@
 //! The kernel tells only when a socket's latest bytes came. Those may belong to a later request, or have waited in the
 //! sender's kernel for room here. So bytes are dated by the last time before them that their socket was seen empty.
 
-use crate::impatient::Impatient;
+use crate::write_timeout::WriteTimeout;
 use epochal_platform::{is_backed_up, is_drained, since_arrival};
 use parking_lot::Mutex;
 use std::os::fd::{AsRawFd, RawFd};
@@ -93,7 +93,7 @@ impl<'a> Dated<'a> {
         let (half, writer) = stream.split();
         tokio::io::join(
             Dated { half, dates, next_look: Box::pin(sleep(PAUSE_BETWEEN_LOOKS)), is_idle: false },
-            Impatient::around(writer),
+            WriteTimeout::around(writer),
         )
     }
 }

@@ -13,9 +13,9 @@ mod connections;
 mod dating;
 mod escaping;
 mod fragments;
-mod impatient;
 mod keys;
 mod server;
+mod write_timeout;
 
 pub use access::{Keys, Right};
 pub use epochal_platform::rpc::cluster_uuid;

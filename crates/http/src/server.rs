@@ -125,7 +125,7 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
         match listener.accept().await {
             Ok((stream, client, dates)) => {
                 // This fails only if the client has already gone, which the first read will show.
-                let _ = stream.set_nodelay(true).and_then(|()| crate::impatient::limit_unsent(&stream));
+                let _ = stream.set_nodelay(true).and_then(|()| crate::write_timeout::limit_unsent(&stream));
                 // Entered here and not in the task, so that a burst of strangers cannot outrun the lobby's bound.
                 let ticket = server.guard().map(|_| server.connections.enter_lobby(client.ip()));
                 tokio::spawn(server.clone().receive(stream, dates, ticket).map(|()| drop(room)));

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// The table is wanted most when part of the cluster does not answer.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// At one epoch. An index that nobody answered for has `None`.
 pub type Counts = BTreeMap<IndexId, Option<u64>>;
@@ -45,11 +45,11 @@ async fn count_all(gateway: &Gateway, wanted: &BTreeSet<IndexId>) -> Counts {
         let reader = &reader;
         let indexes = reader.indexes().into_iter().filter(|index| wanted.contains(&index.id));
         let counts = indexes.map(|index| async move {
-            (index.id, timeout(PATIENCE, count_documents(reader, index)).await.ok().and_then(Result::ok))
+            (index.id, timeout(TIMEOUT, count_documents(reader, index)).await.ok().and_then(Result::ok))
         });
         Ok(join_all(counts.collect::<Vec<_>>()).await)
     };
-    let options = ReadOptions { min_epoch: None, pin: None, timeout: 2 * PATIENCE };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: 2 * TIMEOUT };
     let counted = gateway.read(options, count_each).await.map(|read| read.value).unwrap_or_default();
     wanted.iter().map(|&id| (id, None)).chain(counted).collect()
 }

@@ -35,13 +35,13 @@ pub fn copying<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
 }
 
 /// Like [`in_proportion_to`], for work that a small request can make very long. It waits for one of a few turns, for at
-/// most what `patience` gives. `None` if it got none, or if so many wait that the workers could run out of threads.
+/// most what `max_wait` gives. `None` if it got none, or if so many wait that the workers could run out of threads.
 /// A client that has a number always leaves some of both to the others.
 #[inline]
 pub fn in_turn<T>(
     bytes: usize,
     client: Option<usize>,
-    patience: impl FnOnce() -> Duration,
+    max_wait: impl FnOnce() -> Duration,
     work: impl FnOnce() -> T,
 ) -> Option<T> {
     if bytes <= LONG_BYTES || HAS_TURN.get() {
@@ -49,20 +49,20 @@ pub fn in_turn<T>(
     }
     let _place = CONTENDERS.take(client, 1)?;
     off_the_workers(|| {
-        let (mut turn, patience) = (Turn(None), patience());
+        let (mut turn, max_wait) = (Slot(None), max_wait());
         let has_none = |_: &mut ()| {
             turn.0 = TURNS.take(client, 1);
             turn.0.is_none()
         };
-        TURN_ENDED.wait_while_for(&mut WAITING.lock(), has_none, patience);
+        TURN_ENDED.wait_while_for(&mut WAITING.lock(), has_none, max_wait);
         HAS_TURN.set(turn.0.is_some());
         HAS_TURN.get().then(work)
     })
 }
 
-struct Turn(Option<Share<'static>>);
+struct Slot(Option<Share<'static>>);
 
-impl Drop for Turn {
+impl Drop for Slot {
     fn drop(&mut self) {
         if HAS_TURN.take() {
             drop((self.0.take(), WAITING.lock()));

@@ -24,7 +24,7 @@ const PROGRESS_BYTES: u64 = 1 << 10;
 /// They may be another replica's answers, so they excuse a peer for only so long.
 const MAX_EXCUSED: Duration = Duration::from_secs(5);
 /// How much longer the first peer has, before a second sends the same large reply.
-const PATIENCE_FOR_LARGE: Duration = Duration::from_millis(300);
+const LARGE_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub(crate) struct Context {
     pub host: Host,
@@ -95,13 +95,13 @@ impl Context {
     /// Asks each lender at most once. Without an answer, the refusal is `Collected` if any peer's was.
     ///
     /// A reply is sent even if it is no longer wanted, and then delays those behind it. So the next lender is asked only when
-    /// the last has refused or fallen silent, or with `patience`, when it has sent nothing for so long.
+    /// the last has refused or fallen silent, or with `max_wait`, when it has sent nothing for so long.
     pub async fn ask_peers<T, R>(
         &self,
         set: ReplicaSet,
         me: NodeId,
         request: &R,
-        patience: Option<Duration>,
+        max_wait: Option<Duration>,
     ) -> Result<T, Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
@@ -120,8 +120,8 @@ impl Context {
                 ));
             }
             let is_time_for_the_next = async {
-                match (lenders.get(turn..), patience) {
-                    (Some([asked, next, ..]), Some(patience)) => self.lose_patience(asked, next, patience).await,
+                match (lenders.get(turn..), max_wait) {
+                    (Some([asked, next, ..]), Some(max_wait)) => self.time_out(asked, next, max_wait).await,
                     _ => pending().await,
                 }
             };
@@ -140,12 +140,12 @@ impl Context {
     }
 
     /// Returns once one peer is sending nothing, and another is free to.
-    async fn lose_patience(&self, asked: &Peer, next: &Peer, patience: Duration) {
+    async fn time_out(&self, asked: &Peer, next: &Peer, max_wait: Duration) {
         for round in 1.. {
             let before = self.rpc.bytes_downloaded(asked);
-            sleep(patience).await;
+            sleep(max_wait).await;
             let is_sending = self.rpc.bytes_downloaded(asked) >= before + PROGRESS_BYTES;
-            if (!is_sending || patience * round >= MAX_EXCUSED) && !self.rpc.has_abandoned_downloads(next) {
+            if (!is_sending || max_wait * round >= MAX_EXCUSED) && !self.rpc.has_abandoned_downloads(next) {
                 return;
             }
         }
@@ -160,7 +160,7 @@ impl Context {
                 Err(rpc::Error::TooLarge) => {}
                 reply => return reply,
             }
-            sleep(PATIENCE_FOR_LARGE).await;
+            sleep(LARGE_TIMEOUT).await;
             self.rpc.download(peer, request).await
         };
         let asked = self.host.now();

@@ -146,8 +146,8 @@ impl Replica {
         if is_fit { Ok(()) } else { Err(Refusal::Behind) }
     }
 
-    /// Waits, for no longer than `patience`, until the replica is caught up and has applied an epoch.
-    pub async fn reach(&self, epoch: Epoch, patience: Duration) -> Result<(), Refusal> {
+    /// Waits, for no longer than `max_wait`, until the replica is caught up and has applied an epoch.
+    pub async fn reach(&self, epoch: Epoch, max_wait: Duration) -> Result<(), Refusal> {
         self.ready()?;
         if self.progress.borrow().applied >= epoch {
             return Ok(());
@@ -156,10 +156,10 @@ impl Replica {
             return Err(Refusal::Behind);
         }
         let mut progress = self.progress.subscribe();
-        timeout(patience, progress.wait_for(|at| at.applied >= epoch)).await.map(drop).map_err(|_| Refusal::Behind)
+        timeout(max_wait, progress.wait_for(|at| at.applied >= epoch)).await.map(drop).map_err(|_| Refusal::Behind)
     }
 
-    /// Like [`Replica::reach`], with the patience of a read.
+    /// Like [`Replica::reach`], with the timeout of a read.
     pub async fn reach_soon(&self, epoch: Epoch) -> Result<(), Refusal> {
         self.reach(epoch, BRIEF_WAIT).await
     }

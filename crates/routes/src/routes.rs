@@ -2,7 +2,7 @@
 
 mod delays;
 mod health;
-mod patience;
+mod hedge_delay;
 mod steps;
 mod stragglers;
 
@@ -16,8 +16,8 @@ use epochal_model::{GroupId, NodeId, ReplicaSet};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Call, Lane, MaxReply, Peer, Request, Rpc};
 use futures::FutureExt;
+use hedge_delay::HedgeDelay;
 use parking_lot::Mutex;
-use patience::Patience;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -49,7 +49,7 @@ pub struct Routes {
     /// The nodes that have let a request down, and have not been heard from since.
     silent: Mutex<Replicas>,
     credits: AtomicU32,
-    patience: Patience,
+    hedge_delay: HedgeDelay,
     delays: Delays,
     late_fetches: Stragglers,
     late_steps: Stragglers,
@@ -120,7 +120,7 @@ impl Routes {
             refused_until: Mutex::default(),
             silent: Mutex::default(),
             credits: AtomicU32::new(MAX_CREDITS),
-            patience: Patience::default(),
+            hedge_delay: HedgeDelay::default(),
             delays: Delays::default(),
             late_fetches: Stragglers::one_in(LATE_FETCHES_ONE_IN),
             late_steps: Stragglers::one_in(LATE_STEPS_ONE_IN),
@@ -139,8 +139,8 @@ impl Routes {
     }
 
     /// How long a small request waits for a silent node, going by this node's recent round trips.
-    pub fn patience(&self) -> Duration {
-        self.patience.get()
+    pub fn hedge_delay(&self) -> Duration {
+        self.hedge_delay.get()
     }
 
     /// Asks until some replica answers, or says that what is asked for has been collected; then gives `None`.
@@ -170,7 +170,7 @@ impl Routes {
         let (answer, by) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
         if matches!(hedge, Hedge::Soon) {
             let now = Instant::now();
-            self.patience.observe(now - by.asked);
+            self.hedge_delay.observe(now - by.asked);
             self.note_delay(set, by.node, now - by.asked, now);
         }
         Some(answer)
@@ -188,12 +188,12 @@ impl Routes {
         R: Request<Reply = Result<T, Refusal>>,
     {
         let (mut is_large, mut awaits_large) = (false, false);
-        let (mut patience, rounds_for_the_busy) = match hedge {
-            Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
-            Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
-            Hedge::Beside(_) => (self.patience(), 100),
-            Hedge::Late | Hedge::LateDownload | Hedge::Feed => (self.patience() * 5 / 2, 1),
-            Hedge::IfSilent | Hedge::DownloadIfSilent => (self.patience() * 5 / 2, 40),
+        let (mut hedge_delay, rounds_for_the_busy) = match hedge {
+            Hedge::Soon => (self.hedge_delay(), ROUNDS_FOR_THE_BUSY),
+            Hedge::SoonIfSilent => (self.hedge_delay(), 3 * ROUNDS_FOR_THE_BUSY),
+            Hedge::Beside(_) => (self.hedge_delay(), 100),
+            Hedge::Late | Hedge::LateDownload | Hedge::Feed => (self.hedge_delay() * 5 / 2, 1),
+            Hedge::IfSilent | Hedge::DownloadIfSilent => (self.hedge_delay() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
         let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent | Hedge::Beside(_));
@@ -217,7 +217,7 @@ impl Routes {
         let is_step = R::METHOD == RunStep::METHOD;
         let stragglers = self.stragglers::<R>().filter(|_| is_rationed);
         let (mut was_late, mut is_straggling) = (false, false);
-        // Each round asks one more replica, and ends with a reply or when patience runs out.
+        // Each round asks one more replica, and ends with a reply or after the hedge delay.
         loop {
             if let Some(busy) = busy
                 && !waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node)))
@@ -259,11 +259,11 @@ impl Routes {
                 tokio::select! {
                     biased;
                     _ = due() => {}
-                    () = self.found_silent(&roster, &waiting, patience) => {}
+                    () = self.found_silent(&roster, &waiting, hedge_delay) => {}
                 }
-                self.lose_patience(&roster, &waiting, patience, rounds_for_the_busy).await;
+                self.wait_to_hedge(&roster, &waiting, hedge_delay, rounds_for_the_busy).await;
                 if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
-                    self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
+                    self.wait_to_hedge(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
             let pulse = calls.last().filter(|_| is_step && stragglers.is_some()).and_then(Call::pulse);
@@ -307,7 +307,7 @@ impl Routes {
                             is_large = true;
                             awaits_large = waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node)));
                             // If this one had the reply ready, the first is lagging. If it took long, the first is nearly done.
-                            patience = (asked.elapsed() / 2).clamp(self.patience(), SHUN);
+                            hedge_delay = (asked.elapsed() / 2).clamp(self.hedge_delay(), SHUN);
                             idle.insert(0, node);
                             continue;
                         }
@@ -326,7 +326,7 @@ impl Routes {
                 () = overdue => {
                     // If a second replica is slow as well, then probably the request is, and more copies
                     // only add load.
-                    patience = (patience * 2).min(SHUN);
+                    hedge_delay = (hedge_delay * 2).min(SHUN);
                     is_straggling = false;
                 }
                 Some(()) = straggles => is_straggling = true,
@@ -386,23 +386,23 @@ impl Routes {
     ///
     /// That news is due may be known only from the very node that has failed. The zone's own replica is left out, since
     /// watching it would wake every node once more for each epoch.
-    async fn found_silent(&self, roster: &Roster, waiting: &[NodeId], patience: Duration) {
+    async fn found_silent(&self, roster: &Roster, waiting: &[NodeId], hedge_delay: Duration) {
         if waiting.iter().any(|&node| roster.member(node).zone == self.zone) {
             return std::future::pending().await;
         }
-        self.lose_patience(roster, waiting, patience, 1).await;
+        self.wait_to_hedge(roster, waiting, hedge_delay, 1).await;
         while waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node))) {
-            tokio::time::sleep(patience).await;
+            tokio::time::sleep(hedge_delay).await;
         }
     }
 
-    /// Waits for one round of `patience` if no replica answers a ping, and for `rounds` if they
+    /// Waits for one round of `hedge_delay` if no replica answers a ping, and for `rounds` if they
     /// are only busy. When all are busy, a second copy of each slow request would make them busier still.
-    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], patience: Duration, rounds: u32) {
+    async fn wait_to_hedge(&self, roster: &Roster, waiting: &[NodeId], hedge_delay: Duration, rounds: u32) {
         for _ in 0..rounds {
-            tokio::time::sleep(patience / 2).await;
+            tokio::time::sleep(hedge_delay / 2).await;
             waiting.iter().for_each(|&node| self.rpc.suspect(roster.peer(node)));
-            tokio::time::sleep(patience / 2).await;
+            tokio::time::sleep(hedge_delay / 2).await;
             if !waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node))) {
                 let mut silent = self.silent.lock();
                 silent.retain(|node| !waiting.contains(node));

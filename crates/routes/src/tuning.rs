@@ -12,8 +12,8 @@ pub mod hedging {
     /// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
     /// hedge costs this many unless it wins.
     pub const HEDGE_COST: u32 = 20;
-    pub const MIN_PATIENCE: Duration = Duration::from_millis(20);
-    pub const MAX_PATIENCE: Duration = Duration::from_millis(50);
+    pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+    pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(50);
     /// About one fetch in so many is late enough for a second copy, and one step in so many. Credits allow one in so many.
     pub const LATE_FETCHES_ONE_IN: u32 = 12;
     pub const LATE_STEPS_ONE_IN: u32 = 20;

@@ -87,7 +87,7 @@ pub struct Runner {
     params: Value,
     formula: Option<Formula>,
     credit: u64,
-    patience: u64,
+    max_cost: u64,
     is_exhausted: bool,
     /// The `_value` of the next run, as a field of this kind has it.
     value: Option<(FieldKind, epochal_model::Value)>,
@@ -134,9 +134,9 @@ impl Runner {
     /// Makes one run if that is brief. Otherwise it is as if none had been tried.
     pub fn briefly<T>(&mut self, run: impl FnOnce(&mut Runner) -> T) -> Option<T> {
         let credit = self.credit;
-        self.patience = Runner::BRIEF;
+        self.max_cost = Runner::BRIEF;
         let outcome = run(self);
-        self.patience = MAX_RUN_COST;
+        self.max_cost = MAX_RUN_COST;
         if self.is_exhausted {
             self.credit = credit;
             return None;
@@ -159,7 +159,7 @@ impl Runner {
             params,
             formula,
             credit: MAX_CREDIT,
-            patience: MAX_RUN_COST,
+            max_cost: MAX_RUN_COST,
             is_exhausted: false,
             value: None,
             metrics: Vec::new(),
@@ -300,7 +300,7 @@ impl Runner {
         let source = values.stored().map(|(_, source)| source).filter(|_| script.reads_source);
         *credit = MAX_CREDIT.min(*credit + COST_OF_A_DOCUMENT);
         *credit += CREDIT_FOR_A_BYTE * source.map_or(0, |it| it.len() as u64);
-        heap.begin(self.patience.min(*credit));
+        heap.begin(self.max_cost.min(*credit));
         let params = source.map_or(Ok(self.params), |source| {
             let (params, key, source) = (heap.new_map()?, heap.string("_source")?, heap.read_json(source)?);
             heap.of_collection(Value::Map(params), M::putAll, &[self.params])?;

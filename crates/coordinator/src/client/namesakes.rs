@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// A member's connection to a machine that has lost power lasts for less than this.
-const LONG_PATIENCE: Duration = Duration::from_secs(5);
+const LONG_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Answers the members' calls as the process with this random number.
@@ -44,8 +44,8 @@ impl Client {
         }
         let Member { name, address, .. } = member;
         let (request, id) = (CallBack { name: name.clone(), address: address.clone() }, self.process.lock().id);
-        for patience in [CALM_RETRY, CALM_RETRY, LONG_PATIENCE] {
-            let calls = Vec::from_iter(others.iter().map(|it| timeout(patience, self.rpc.call(it, &request))));
+        for max_wait in [CALM_RETRY, CALM_RETRY, LONG_TIMEOUT] {
+            let calls = Vec::from_iter(others.iter().map(|it| timeout(max_wait, self.rpc.call(it, &request))));
             let found = Vec::<Process>::from_iter(join_all(calls).await.into_iter().filter_map(|it| it.ok()?.ok()?));
             if found.iter().any(|process| process.id != id && process.is_registered) {
                 return Some(format!(

@@ -9,7 +9,7 @@
 use super::Client;
 use crate::Roster;
 use crate::messages::ReadLaidOut;
-use crate::tuning::client::{CALM_RETRY, PROBE_PATIENCE};
+use crate::tuning::client::{CALM_RETRY, PROBE_TIMEOUT};
 use crate::twins::is_of_a_twin;
 use epochal_platform::rpc::Peer;
 use futures::future::join_all;
@@ -85,7 +85,7 @@ impl Client {
     /// Points a member's alias at the first of the places that answers, if they are still the ones to choose from.
     async fn choose(&self, seat: usize, places: [Peer; 2]) {
         for place in &places {
-            if let Ok(Ok(_)) = timeout(PROBE_PATIENCE, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
+            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
                 let seed = Peer::member(seat, &self.seeds[seat]);
                 let place = if *place != seed && self.is_of_a_twin(place).await { &seed } else { place };
                 // While this is borrowed no news can come, which may be that this very machine has been replaced.

@@ -42,7 +42,7 @@ pub(super) struct Burden {
 }
 
 /// What the next epoch has been given so far.
-pub(super) struct Tally<'a> {
+pub(super) struct EpochLoad<'a> {
     burden: &'a mut Burden,
     catalog: &'a Catalog,
     now: Duration,
@@ -57,13 +57,13 @@ struct Lane {
 }
 
 impl Burden {
-    pub fn next_epoch<'a>(&'a mut self, catalog: &'a Catalog, now: Duration) -> Tally<'a> {
+    pub fn next_epoch<'a>(&'a mut self, catalog: &'a Catalog, now: Duration) -> EpochLoad<'a> {
         if self.weighed_at != catalog.version {
             self.weighed_at = catalog.version;
             self.weights.clear();
         }
         let lanes = self.rests.map(|rest| Lane { is_rested: rest.debt_at(now).is_none(), of_changes: 0 });
-        Tally { burden: self, catalog, now, carried: BTreeSet::new(), light: 0, lanes }
+        EpochLoad { burden: self, catalog, now, carried: BTreeSet::new(), light: 0, lanes }
     }
 
     /// Until the next rest ends.
@@ -72,7 +72,7 @@ impl Burden {
     }
 }
 
-impl Tally<'_> {
+impl EpochLoad<'_> {
     /// Adds a proposal to the epoch, unless it has to wait.
     pub fn admits(&mut self, intent: &Intent) -> bool {
         let targets = if let Intent::Write(batch) = intent { &batch.targets[..] } else { &[] };

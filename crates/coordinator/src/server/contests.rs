@@ -1,11 +1,11 @@
-//! Lets a request whose new fields rest on a [premise](Premise) get its turn at documents that others keep writing to.
+//! Lets a request whose new fields rest on a [read set](ReadSet) get its turn at documents that others keep writing to.
 //!
-//! From its first proposal until it is in, the batches that would upset the premise wait. Among such requests, the one that came
+//! From its first proposal until it is in, the batches that would upset the read set wait. Among such requests, the one that came
 //! first goes first. One that gives up says so by a batch without requests.
 //! Only the leader knows of this, and no answer depends on it.
 
 use super::holds::Waits;
-use crate::{Intent, Outcome, Premise, Proposal, Verdict};
+use crate::{Intent, Outcome, Proposal, ReadSet, Verdict};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,17 +17,17 @@ const LONGEST_WAIT_OF_SMALL: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Contests {
     /// By [contestant](crate::Batch::contestant).
-    turns: BTreeMap<u128, Turn>,
+    turns: BTreeMap<u128, Claim>,
     last_place: u64,
     /// Those who have lately given up, and when. A proposal of theirs may still be waiting.
     gone: BTreeMap<u128, Duration>,
     waits: Waits,
 }
 
-struct Turn {
+struct Claim {
     place: u64,
     ends: Duration,
-    premise: Premise,
+    read_set: ReadSet,
 }
 
 impl Contests {
@@ -37,12 +37,12 @@ impl Contests {
         let contestant = batch.contestant.0?;
         if batch.requests == 0 {
             self.gone.insert(contestant, now);
-        } else if let Some(growth) = batch.growth.0.as_ref().filter(|growth| !growth.premise.is_empty())
+        } else if let Some(growth) = batch.growth.0.as_ref().filter(|growth| !growth.read_set.is_empty())
             && !self.gone.contains_key(&contestant)
         {
             self.last_place += 1;
             let place = self.turns.get(&contestant).map_or(self.last_place, |turn| turn.place);
-            self.turns.insert(contestant, Turn { place, ends: now + LONGEST_TURN, premise: growth.premise.clone() });
+            self.turns.insert(contestant, Claim { place, ends: now + LONGEST_TURN, read_set: growth.read_set.clone() });
         }
         Some(contestant)
     }
@@ -63,7 +63,7 @@ impl Contests {
         let Intent::Write(batch) = &proposal.intent else { return false };
         let own_place = batch.contestant.0.and_then(|it| self.turns.get(&it)).map_or(u64::MAX, |turn| turn.place);
         let mut earlier = self.turns.values().filter(|turn| turn.place < own_place);
-        if !earlier.any(|turn| turn.premise.is_upset_by(&batch.footprint())) {
+        if !earlier.any(|turn| turn.read_set.is_upset_by(&batch.footprint())) {
             return false;
         }
         let is_alone = batch.contestant.0.is_some() || batch.requests == 1 && !batch.footprint().indexes.is_empty();

@@ -13,7 +13,7 @@ const BETWEEN_CALLS: Duration = Duration::from_secs(5);
 /// A node that restarts within so many keeps what it has copied.
 const MAX_UNANSWERED: u32 = 6;
 /// An order is answered after this, well within its timeout.
-const ZONE_PATIENCE: Duration = Duration::from_secs(1);
+const ZONE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) async fn can_call(&self, node: NodeId) -> bool {
@@ -36,7 +36,7 @@ impl Coordinator {
         let others = Vec::from_iter(zones.into_iter().filter(|other| other != zone));
         let nodes = roster.members().filter(|(_, it)| it.zone != *zone && (it.roles.documents || it.roles.terms));
         let calls = nodes.map(|(node, it)| async move {
-            (timeout(ZONE_PATIENCE, self.can_call(node)).await == Ok(true)).then_some(it.zone.as_str())
+            (timeout(ZONE_TIMEOUT, self.can_call(node)).await == Ok(true)).then_some(it.zone.as_str())
         });
         let answered = join_all(Vec::from_iter(calls)).await;
         let silent = others.into_iter().find(|&other| !answered.contains(&Some(other)))?;

@@ -12,12 +12,12 @@ pub(super) struct Haste {
     is_favoured: bool,
     /// For how long the favourite is used before the other has a trial. It doubles each time that the favourite wins.
     stint: Duration,
-    of_favourite: Tally,
-    of_trial: Tally,
+    of_favourite: Throughput,
+    of_trial: Throughput,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct Throughput {
     requests: u32,
     time: Duration,
 }
@@ -30,7 +30,7 @@ impl Default for Haste {
 
 impl Haste {
     fn favouring(is_favoured: bool, stint: Duration) -> Haste {
-        Haste { is_favoured, stint, of_favourite: Tally::default(), of_trial: Tally::default() }
+        Haste { is_favoured, stint, of_favourite: Throughput::default(), of_trial: Throughput::default() }
     }
 
     fn is_trying(&self) -> bool {
@@ -45,13 +45,13 @@ impl Haste {
     /// Takes note of the requests that the last pause has gathered.
     pub fn observe(&mut self, elapsed: Duration, requests: u32) {
         let tally = if self.is_trying() { &mut self.of_trial } else { &mut self.of_favourite };
-        *tally = Tally { requests: tally.requests + requests, time: tally.time + elapsed };
+        *tally = Throughput { requests: tally.requests + requests, time: tally.time + elapsed };
         if self.of_trial.time < TRIAL {
             return;
         }
         let (hasty, usual) =
             if self.is_favoured { (self.of_favourite, self.of_trial) } else { (self.of_trial, self.of_favourite) };
-        let rate = |tally: Tally| f64::from(tally.requests) / tally.time.as_secs_f64();
+        let rate = |tally: Throughput| f64::from(tally.requests) / tally.time.as_secs_f64();
         let has_won = rate(hasty) > MIN_GAIN_BY_HASTE * rate(usual);
         let stint = if has_won == self.is_favoured { LONGEST_STINT.min(2 * self.stint) } else { SHORTEST_STINT };
         *self = Haste::favouring(has_won, stint);

@@ -60,7 +60,7 @@ impl Holds {
         self.held.is_empty()
     }
 
-    /// After the switch a batch goes on at once, to be turned away and aimed again.
+    /// After the switch a batch goes on at once, to be turned away and resolved again.
     pub fn holds_back(&mut self, proposal: &Proposal, catalog: &Catalog, now: Duration) -> bool {
         let Intent::Write(batch) = &proposal.intent else { return false };
         let mut waits = |index| {

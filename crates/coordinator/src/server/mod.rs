@@ -61,7 +61,7 @@ const MAX_EPOCHS_IN_A_REPLY: u64 = 64;
 /// Of the mappings that they carry, but for the last epoch's.
 const MAX_WEIGHT_OF_A_REPLY: usize = 1 << 20;
 /// A node that moves or is replaced waits this long, if nothing at all comes back from its former address.
-const NAMESAKE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
+const NAMESAKE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
@@ -266,7 +266,7 @@ impl Coordinator {
         let is_allowed = roster.objection(registration).is_none();
         let node = roster.find(&member.name).filter(|&node| is_allowed && !roster.is_removed(node))?;
         let holder = Some(roster.peer(node)).filter(|holder| **holder.address() != *member.address)?;
-        let is_running = tokio::time::timeout(NAMESAKE_PATIENCE, self.rpc.finds_running(holder)).await.ok()?;
+        let is_running = tokio::time::timeout(NAMESAKE_TIMEOUT, self.rpc.finds_running(holder)).await.ok()?;
         is_running.then(|| holder.address().clone())
     }
 

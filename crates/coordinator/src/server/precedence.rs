@@ -1,6 +1,6 @@
 //! Has writes and changes of their mappings' rules take turns.
 //!
-//! Such a change turns away every batch that was aimed before it, and every field that was discovered before it. A large
+//! Such a change turns away every batch that was resolved before it, and every field that was discovered before it. A large
 //! request takes a while to come again, and frequent changes would keep it out for good. So once it has been turned away
 //! twice, the rules of its index stay as they are until it is in. It may never come again, as when the new rules refuse it,
 //! so they wait for no more than twice as long as it has ever taken.
@@ -22,12 +22,12 @@ const GROWTH: u32 = 4;
 const MAX_WAIT: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
-pub(super) struct Precedence(BTreeMap<Likeness, Turn>);
+pub(super) struct Precedence(BTreeMap<Likeness, Reservation>);
 
 /// A proposal comes again under a new id, but from the same gateway and with the same shares or fields. This is their hash.
 type Likeness = u64;
 
-struct Turn {
+struct Reservation {
     indexes: Vec<IndexId>,
     /// Whether flat and disabled objects have to wait too.
     is_for_a_limit: bool,
@@ -83,8 +83,10 @@ impl Precedence {
                 (2 * now.saturating_sub(last.since)).clamp(last.wait, longest)
             });
             let indexes = dependent.targets.iter().map(|target| target.index).collect();
-            self.0
-                .insert(dependent.likeness, Turn { indexes, is_for_a_limit, epoch: decision.epoch, since: now, wait });
+            self.0.insert(
+                dependent.likeness,
+                Reservation { indexes, is_for_a_limit, epoch: decision.epoch, since: now, wait },
+            );
             return false;
         }
         last.is_some()
@@ -138,7 +140,7 @@ fn changes_wait_for_longer_each_time_that_a_batch_has_come_too_late() {
     };
     let waits = |precedence: &mut Precedence, change: &MappingChange, now| {
         let target = batch().targets.remove(0);
-        let growth = crate::Growth { changes: vec![(target.clone(), change.clone())], premise: Default::default() };
+        let growth = crate::Growth { changes: vec![(target.clone(), change.clone())], read_set: Default::default() };
         let bringer = crate::Batch { growth: epochal_compat::Since(Some(growth.into())), ..batch() };
         let holds_back = precedence.holds_back(catalog, Duration::from_secs(now));
         let waits = |gateway, intent| {

@@ -21,7 +21,7 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 const FILE: &str = "renewals";
 
@@ -102,7 +102,7 @@ impl Coordinator {
                 awaited = &awaited & &self.overdue_among_held();
             }
         };
-        timeout(PATIENCE, passed_on).await.is_ok()
+        timeout(TIMEOUT, passed_on).await.is_ok()
     }
 
     fn overdue_among_held(&self) -> BTreeSet<Pin> {
@@ -138,7 +138,7 @@ impl Coordinator {
                 (state.sealed, state.time())
             };
             let request = ConfirmExpiry(epoch);
-            let replies = self.members.iter().map(|member| timeout(PATIENCE, self.rpc.call(member, &request)));
+            let replies = self.members.iter().map(|member| timeout(TIMEOUT, self.rpc.call(member, &request)));
             let confirmations =
                 replies.collect::<FuturesUnordered<_>>().filter(|reply| ready(matches!(reply, Ok(Ok(true)))));
             let needed = majority(self.members.len());
@@ -159,7 +159,7 @@ impl Coordinator {
                 }
             } else {
                 drop(waiting);
-                sleep(PATIENCE).await;
+                sleep(TIMEOUT).await;
                 self.renewals.changed.notify_one();
             }
         }
@@ -169,7 +169,7 @@ impl Coordinator {
         let pass_on = async |(pin, promised @ (keep_alive, _))| {
             let request = LeaderRequest { operation: Operation::Renewal(pin, keep_alive), forwarded: None };
             // This member may be the one that cannot reach the leader, so it asks them all.
-            let replies = self.members.iter().map(|member| timeout(PATIENCE, self.rpc.call(member, &request)));
+            let replies = self.members.iter().map(|member| timeout(TIMEOUT, self.rpc.call(member, &request)));
             let is_recorded = |reply| matches!(reply, Ok(Ok(LeaderReply { answer: Answer::Renewed(_), .. })));
             if replies.collect::<FuturesUnordered<_>>().any(|reply| ready(is_recorded(reply))).await {
                 self.renewals.release(pin, promised);

@@ -318,7 +318,7 @@ fn take_one_epoch(
     }
     taken.sort_by_key(|waiting| match &waiting.proposal.intent {
         // All batches of an epoch are applied by the mapping that it ends with. So mappings change first, and a batch
-        // that was aimed under other rules is turned away.
+        // that was resolved under other rules is turned away.
         Intent::Remap(..) | Intent::RemapAll(_) | Intent::ChangeSettings(..) => 0,
         Intent::Write(batch) if batch.growth.0.is_some() => 1,
         // A pin must get the index that its name stands for when the epoch ends.

@@ -11,8 +11,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// A node that can reach a member has connected and reported within this.
-const REPORT_PATIENCE: Duration = Duration::from_millis(600);
-const MEMBER_PATIENCE: Duration = Duration::from_millis(250);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(600);
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Coordinator {
     /// Ends once this member has its watermark back.
@@ -23,7 +23,7 @@ impl Coordinator {
         let is_stuck = || self.leader() == Some(self.me) && lacks_reports(progress());
         while !progress().remembers_all() {
             let was_stuck = is_stuck();
-            sleep(REPORT_PATIENCE).await;
+            sleep(REPORT_TIMEOUT).await;
             if was_stuck && is_stuck() && self.another_has_a_watermark(progress().sealed).await && is_stuck() {
                 tracing::warn!("stepping down as leader, since too few replicas have reported to this member");
                 self.consensus.step_down();
@@ -35,7 +35,7 @@ impl Coordinator {
         let (known, wait_for, notice, may_omit, expired) = Default::default();
         let request = ReadWatermark { known, wait_for, roster: u64::MAX, catalog: u64::MAX, notice, may_omit, expired };
         let others = self.members.iter().enumerate().filter(|&(seat, _)| seat != self.me);
-        let calls = Vec::from_iter(others.map(|(_, it)| timeout(MEMBER_PATIENCE, self.rpc.call(it, &request))));
+        let calls = Vec::from_iter(others.map(|(_, it)| timeout(MEMBER_TIMEOUT, self.rpc.call(it, &request))));
         join_all(calls).await.iter().any(|reply| matches!(reply, Ok(Ok(Some(theirs))) if theirs.epoch <= at_most))
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Draft, State};
 use crate::catalog::Limits;
-use crate::growth::{Growth, Premise};
+use crate::growth::{Growth, ReadSet};
 use crate::proposal::{Intent, Outcome};
 use epochal_model::{ApiKey, Error, ErrorKind};
 use std::sync::Arc;
@@ -34,18 +34,18 @@ impl State {
             sender.map_or(Ok(()), |key| self.catalog.check_share(key, &intent))?;
             self.check_bars(&intent, Limits::Enforced)?;
             let is_done = matches!(self.remap(&target, change, Limits::Enforced, draft)?, Outcome::Done);
-            // The epoch's earlier batches were aimed under the old rules, and would be applied under the new.
+            // The epoch's earlier batches were resolved under the old rules, and would be applied under the new.
             let is_too_late = !self.catalog.holds(&target) && draft.indexes.contains_key(&target.index);
             if !is_done || is_too_late {
                 return Ok(Outcome::Outdated);
             }
         }
-        let is_overtaken = !Arc::ptr_eq(&old, &self.catalog) && !self.bears_out(&growth.premise);
-        Ok(if is_overtaken { Outcome::Overtaken(growth.premise.epoch) } else { Outcome::Done })
+        let is_overtaken = !Arc::ptr_eq(&old, &self.catalog) && !self.bears_out(&growth.read_set);
+        Ok(if is_overtaken { Outcome::Overtaken(growth.read_set.epoch) } else { Outcome::Done })
     }
 
-    fn bears_out(&self, premise: &Premise) -> bool {
-        let mut later = self.footprints.0.iter().rev().take_while(|(epoch, _)| *epoch > premise.epoch);
-        premise.is_empty() || premise.epoch >= self.horizon && !later.any(|(_, it)| premise.is_upset_by(it))
+    fn bears_out(&self, read_set: &ReadSet) -> bool {
+        let mut later = self.footprints.0.iter().rev().take_while(|(epoch, _)| *epoch > read_set.epoch);
+        read_set.is_empty() || read_set.epoch >= self.horizon && !later.any(|(_, it)| read_set.is_upset_by(it))
     }
 }

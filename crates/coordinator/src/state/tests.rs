@@ -250,7 +250,7 @@ fn cluster_with_an_alias() -> State {
 }
 
 #[test]
-fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias_returns() {
+fn a_batch_that_was_resolved_through_an_old_alias_is_never_sealed_even_if_the_alias_returns() {
     let mut state = cluster_with_an_alias();
     let write = Intent::Write(Batch { targets: vec![state.catalog.target("live").unwrap().0], ..batch() });
     for (number, index) in [(4, "others"), (5, "things")] {

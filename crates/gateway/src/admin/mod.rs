@@ -7,7 +7,7 @@ mod pins;
 pub(crate) use pins::MAX_REFUSED_OPENINGS;
 pub use pins::{PinPurpose, UntoldPin};
 
-use crate::write::patience::{Patience, too_late};
+use crate::write::retry_window::{RetryWindow, too_late};
 use crate::{Gateway, Shared, deadline, no_majority, proposal_deadline};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{
@@ -34,7 +34,7 @@ pub struct Terms {
 /// Until when a change may be proposed, and under which key.
 pub(crate) struct Due {
     by: Instant,
-    patience: Option<Arc<Patience>>,
+    window: Option<Arc<RetryWindow>>,
     /// See [`Gateway::fenced_by`].
     fence: Option<Arc<IdempotencyKey>>,
 }
@@ -256,14 +256,14 @@ impl Gateway {
     }
 
     pub(crate) fn due_of_step(&self, step: u64, key: IdempotencyKey, timeout: Duration) -> Due {
-        let patience = if step == 0 { Patience::begin(self, key, timeout) } else { Patience::endless(key) };
-        Due { by: deadline(timeout), patience: Some(patience), fence: None }
+        let window = if step == 0 { RetryWindow::begin(self, key, timeout) } else { RetryWindow::endless(key) };
+        Due { by: deadline(timeout), window: Some(window), fence: None }
     }
 
     fn due(&self, key: Option<IdempotencyKey>, timeout: Duration) -> Due {
         Due {
             by: deadline(timeout),
-            patience: key.map(|key| Patience::begin(self, key, timeout)),
+            window: key.map(|key| RetryWindow::begin(self, key, timeout)),
             fence: self.3.clone(),
         }
     }
@@ -361,12 +361,12 @@ impl Shared {
     /// Like [`Shared::decide`], but all copies of a request that has a key get the outcome of the first.
     pub(crate) async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
-        let key = due.patience.as_ref().map(|it| it.key);
+        let key = due.window.as_ref().map(|it| it.key);
         match (intent, key) {
             (Intent::Refuse(error), None) => Err(error),
             (intent, key) => {
                 let time = self.log_time(by).await?;
-                if key.is_some() && due.patience.as_ref().is_some_and(|it| !it.lasts(self, time)) {
+                if key.is_some() && due.window.as_ref().is_some_and(|it| !it.lasts(self, time)) {
                     return Err(too_late());
                 }
                 let fence = due.fence.as_deref().map(|&key| KeyUse::UnlessClaimed(key));

@@ -33,7 +33,7 @@ pub(crate) struct Turns {
 }
 
 /// What one read has of the gateway, until this is dropped.
-pub(crate) struct Turn {
+pub(crate) struct ReadPermit {
     turns: Arc<Turns>,
     held: Mutex<Held>,
 }
@@ -76,14 +76,14 @@ impl Turns {
         }
     }
 
-    pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
+    pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<ReadPermit, Error> {
         let place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
         let held = Held { place: Some(place), ticket: Some(ticket), effort: 0 };
-        Ok(Turn { turns: self.clone(), held: Mutex::new(held) })
+        Ok(ReadPermit { turns: self.clone(), held: Mutex::new(held) })
     }
 }
 
-impl Turn {
+impl ReadPermit {
     /// Waits until a step may be sent. That of a long read gets a permit, to hold until it is answered.
     pub async fn step(&self, effort: u32) -> Result<Option<SemaphorePermit<'_>>, Error> {
         {
@@ -132,7 +132,7 @@ fn expensive_reads_make_way_for_cheap_ones() {
             let admission = Admission::new(&host);
             let turns = Turns::new();
             let take = || turns.take(admission.enter(Work::Read).unwrap()).now_or_never()?.ok();
-            let reads: Vec<Turn> = std::iter::from_fn(take).collect();
+            let reads: Vec<ReadPermit> = std::iter::from_fn(take).collect();
             assert_eq!(reads.len(), MIN_SHORT_READS);
 
             for _ in 0..EFFORT_OF_A_SHORT_READ {
@@ -144,7 +144,7 @@ fn expensive_reads_make_way_for_cheap_ones() {
             assert_eq!(steps.len(), MAX_LONG_STEPS);
             assert_eq!(reads[MAX_LONG_READS].step(1000).await.unwrap_err().kind, ErrorKind::Overloaded);
 
-            let cheap: Vec<Turn> = std::iter::from_fn(take).collect();
+            let cheap: Vec<ReadPermit> = std::iter::from_fn(take).collect();
             assert_eq!(cheap.len(), MAX_LONG_READS);
             assert!(matches!(cheap[0].step(1).now_or_never(), Some(Ok(None))));
         })
@@ -165,7 +165,7 @@ fn turns_follow_the_rate_at_which_reads_finish_as_far_as_memory_allows() {
                 for _ in 0..100 {
                     let reads = Vec::from_iter(std::iter::from_fn(take));
                     tokio::time::sleep(Duration::from_millis(millis)).await;
-                    reads.iter().for_each(Turn::finish);
+                    reads.iter().for_each(ReadPermit::finish);
                 }
                 assert_eq!(Vec::from_iter(std::iter::from_fn(take)).len(), expected);
                 assert_eq!(turns.running(), (0, 0));

@@ -3,7 +3,7 @@
 //! One that is catching up can do the job, and keeps it for a while. But one that cannot call out says the same of itself, so after
 //! that it gives way to any that serves.
 
-use super::PATIENCE;
+use super::CALL_TIMEOUT;
 use crate::{Shared, status::ReadHealth};
 use epochal_model::{NodeId, NodeState};
 use parking_lot::Mutex;
@@ -24,7 +24,9 @@ impl Election {
         let mut is_first_running = None;
         for (node, _) in roster.members().filter(|(_, member)| member.roles.gateway) {
             let is_me = rpc.is_me(roster.peer(node));
-            let Ok(Ok(health)) = timeout(PATIENCE, rpc.call(roster.peer(node), &ReadHealth)).await else { continue };
+            let Ok(Ok(health)) = timeout(CALL_TIMEOUT, rpc.call(roster.peer(node), &ReadHealth)).await else {
+                continue;
+            };
             let lapses = match health.state {
                 NodeState::CatchingUp => earlier.get(&node).map_or(1, |lapses| lapses + 1),
                 // Others pass over a node whose disk has failed, but there may be no others.

@@ -27,7 +27,7 @@ use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ELECT_EVERY: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How many versions a second are being written to each index that is watched.
 type WriteRates = Mutex<BTreeMap<IndexId, f64>>;
@@ -50,7 +50,7 @@ impl Gateway {
 
     /// Marks some terms of a new index, before any document would have to be reissued for that. It only saves searches
     /// time, so a failure is no more than logged.
-    pub async fn mark_terms(&self, index: &str, fields: &[Field], terms: Vec<Term>, patience: Duration) {
+    pub async fn mark_terms(&self, index: &str, fields: &[Field], terms: Vec<Term>, max_wait: Duration) {
         if terms.is_empty() {
             return;
         }
@@ -63,7 +63,7 @@ impl Gateway {
             }
             Ok(())
         };
-        if let Err(error) = timeout(patience, mark_all).await.unwrap_or_else(|_| Err(crate::no_majority())) {
+        if let Err(error) = timeout(max_wait, mark_all).await.unwrap_or_else(|_| Err(crate::no_majority())) {
             tracing::warn!("the common filters of [{index}] are left where they are: {error}");
         }
     }

@@ -1,7 +1,7 @@
 //! Samples the newest writes and the gateways' searches, and proposes the placements that `epochal-heat` advises.
 
 use super::work::TakeWork;
-use super::{PATIENCE, WriteRates};
+use super::{CALL_TIMEOUT, WriteRates};
 use crate::{Gateway, Shared};
 use epochal_coordinator::Intent;
 use epochal_heat::Heat;
@@ -110,7 +110,7 @@ impl Watched {
         let partition = partitions.deal(gateway.host.random() as usize);
         let request = SampleWrites { partition, index: index.clone(), since: self.unsampled };
         let sample = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late);
-        let (sample, end) = timeout(PATIENCE, sample).await.ok()??;
+        let (sample, end) = timeout(CALL_TIMEOUT, sample).await.ok()??;
         let versions = sample.events;
         let written = if self.unsampled == 0 { 0 } else { end.saturating_sub(self.unsampled) };
         self.write_rate = written as f64 / self.sampled_at.elapsed().max(EAGER).as_secs_f64();

@@ -8,12 +8,12 @@ use epochal_routes::Hedge;
 use epochal_routes::messages::{Page, Scan};
 use std::{sync::Arc, time::Duration};
 
-const OVERVIEW_PATIENCE: Duration = Duration::from_millis(300);
+const OVERVIEW_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Gateway {
     /// The watermark, if the epoch after it cannot be applied. No pin can then be opened, and none is needed.
     pub async fn standstill(&self) -> Option<Epoch> {
-        let overviews = self.0.coordinator.overviews(OVERVIEW_PATIENCE).await;
+        let overviews = self.0.coordinator.overviews(OVERVIEW_TIMEOUT).await;
         let mut progresses = overviews.into_iter().flatten().map(|overview| overview.progress);
         progresses.find(|it| it.poison_epoch == Some(it.watermark.next())).map(|it| it.watermark)
     }

@@ -2,7 +2,7 @@
 
 use super::{Kind, Reader, joint_fetch};
 use crate::Shared;
-use crate::relay::{FetchPage, READ_PATIENCE};
+use crate::relay::{FetchPage, READ_TIMEOUT};
 use epochal_model::{Account, Document, Error, ErrorKind, Hit, Index, PartitionId, ReplicaSet, Slot, SourceFilter};
 use epochal_routes::messages::{Fetch, Wanted};
 use epochal_routes::{Hedge, Phase};
@@ -63,7 +63,7 @@ impl Reader {
         let fetch = async {
             let Some(leaves) = leaves else {
                 let page = || FetchPage { index: index.id, epoch: self.epoch, filter: filter.clone(), versions };
-                return relay.ask_or(page, Some, READ_PATIENCE, async { None }).await;
+                return relay.ask_or(page, Some, READ_TIMEOUT, async { None }).await;
             };
             let page = joint_fetch::fetch(joint_fetches, (index.id, self.epoch, filter), versions, Some(leaves));
             self.attempt.in_wave.lock().take();

@@ -19,7 +19,7 @@ mod searches;
 pub(crate) mod sight;
 pub mod timeline;
 
-use crate::admission::turns::Turn;
+use crate::admission::turns::ReadPermit;
 use crate::admission::{Ticket, Work};
 use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
@@ -118,7 +118,7 @@ pub struct Reader {
 
 /// What one run of a read has, at one epoch.
 struct Attempt {
-    turn: Turn,
+    turn: ReadPermit,
     /// Until it asks for documents, or ends.
     in_wave: Mutex<Option<Member>>,
     account: Account,

@@ -26,14 +26,14 @@ pub(crate) struct Renewal {
 impl Gateway {
     /// Renews a pin that has just been used, again and again, for work that may take longer than its keep-alive.
     pub async fn keep_open(&self, pin: Pin, keep_alive: Duration) -> Infallible {
-        let patience = AHEAD.max(keep_alive / 4);
+        let max_wait = AHEAD.max(keep_alive / 4);
         let mut next = Instant::now() + AHEAD;
         loop {
             sleep_until(next).await;
             // So often that the grace covers the rest, since work that times out is dropped, and cannot renew as it ends.
             next = Instant::now() + AHEAD;
             // If it has gone, its next use says so.
-            let _ = Box::pin(self.0.renew(pin, keep_alive, Instant::now() + patience)).await;
+            let _ = Box::pin(self.0.renew(pin, keep_alive, Instant::now() + max_wait)).await;
         }
     }
 }

@@ -20,15 +20,15 @@ const PARTS: u64 = 4;
 pub(crate) struct DiskPace {
     /// The room at the last look, when that was, and the batch that followed.
     last: Option<(u64, Instant, usize)>,
-    patience: Option<Patience>,
+    grace: Option<GracePeriod>,
 }
 
 /// A change of the sets keeps everything twice, and frees nothing until it ends. So it waits for the disks of one zone only as
 /// long as the cluster waits for a dead node. Then those may fill, as they may with clients' writes.
 #[derive(Default)]
-pub(super) struct Patience(Option<Instant>);
+pub(super) struct GracePeriod(Option<Instant>);
 
-impl Patience {
+impl GracePeriod {
     /// Takes note of a lack of room.
     pub fn has_run_out(&mut self, gateway: &Gateway) -> bool {
         self.0.get_or_insert_with(Instant::now).elapsed() > gateway.0.coordinator.roster().policy.rebuild_after
@@ -41,15 +41,15 @@ impl Patience {
 
 impl DiskPace {
     pub fn for_regrouping() -> DiskPace {
-        DiskPace { last: None, patience: Some(Patience::default()) }
+        DiskPace { last: None, grace: Some(GracePeriod::default()) }
     }
 
     async fn room(&mut self, gateway: &Gateway) -> Option<u64> {
         if let Some(room) = gateway.spare_room(false).await {
-            self.patience.iter_mut().for_each(Patience::renew);
+            self.grace.iter_mut().for_each(GracePeriod::renew);
             return Some(room);
         }
-        self.patience.as_mut()?.has_run_out(gateway).then_some(())?;
+        self.grace.as_mut()?.has_run_out(gateway).then_some(())?;
         // The other zones are looked at again within a second.
         Some(gateway.spare_room(true).await?.min(AMPLE_BYTES + FASTEST_FILLING as u64))
     }

@@ -2,7 +2,7 @@
 //!
 //! This only sets the pace. The coordinator knows what is left, and makes the switch by itself.
 
-use super::{TIMEOUT, disk_pace::Patience, duty_cycle::DutyCycle};
+use super::{TIMEOUT, disk_pace::GracePeriod, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::{Intent, Outcome, Stride};
 use epochal_events::{Event, emit};
@@ -21,7 +21,7 @@ const IDLE: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(gateway: &Gateway) {
     let mut last_obstacle = None;
-    let mut patience = Patience::default();
+    let mut grace = GracePeriod::default();
     loop {
         sleep(IDLE).await;
         let roster = gateway.0.coordinator.roster();
@@ -30,11 +30,11 @@ pub(super) async fn run(gateway: &Gateway) {
             tracing::warn!("the repartitioning must wait: {obstacle}");
         }
         if obstacle.is_none() {
-            patience.renew();
+            grace.renew();
         }
         last_obstacle = obstacle;
         let Some(to) = roster.layout.as_ref().and_then(|layout| layout.partitions_being_filled()) else { continue };
-        if let Err(error) = fill(gateway, to, &mut patience).await {
+        if let Err(error) = fill(gateway, to, &mut grace).await {
             tracing::debug!("the transfer to {to} is put off: {error}");
             emit(Event::TransferPutOff);
         }
@@ -42,13 +42,13 @@ pub(super) async fn run(gateway: &Gateway) {
 }
 
 /// Returns when nothing is left, or nothing can be transferred yet.
-async fn fill(gateway: &Gateway, to: Partitioning, patience: &mut Patience) -> Result<(), Error> {
+async fn fill(gateway: &Gateway, to: Partitioning, grace: &mut GracePeriod) -> Result<(), Error> {
     let mut duty_cycle = DutyCycle::default();
     let mut stretch = 1;
     let mut left = advance(gateway, None).await?;
     while let Some((index, before)) = left {
         if let Some(short) = gateway.0.coordinator.roster().short_of_space_for_repartitioning()
-            && !(patience.has_run_out(gateway) && gateway.can_do_without(&short.zone).await)
+            && !(grace.has_run_out(gateway) && gateway.can_do_without(&short.zone).await)
         {
             return Err(ErrorKind::DisksFull.because("the disks have no room to spare"));
         }

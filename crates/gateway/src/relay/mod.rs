@@ -34,10 +34,10 @@ requests! {
 }
 
 /// How long a read waits for a silent relay.
-pub(crate) const READ_PATIENCE: Duration = Duration::from_millis(60);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(60);
 /// With fewer gateways in its zone, the extra hop would cost a gateway more than it saves.
 const MIN_GATEWAYS: usize = 16;
-/// How many times its patience a gateway waits for a relay that still answers pings. If all gateways gave up on busy
+/// How many times its timeout a gateway waits for a relay that still answers pings. If all gateways gave up on busy
 /// relays at once, they would only make the partitions busier.
 const ROUNDS_FOR_THE_BUSY: u32 = 4;
 /// A relay that answers pings may be out of reach of the rest. If a gateway waited for it in vain, and was then quick by
@@ -138,12 +138,12 @@ impl Relay {
     }
 
     /// What `take` makes of the relay's answer to a request, or what doing without it gives, whichever comes first. That is begun only if
-    /// the relay declines, is silent for as long as `patience`, or is very slow.
+    /// the relay declines, is silent for as long as `max_wait`, or is very slow.
     pub async fn ask_or<T, Answer, R: Relayed<Reply = Option<Answer>>>(
         &self,
         request: impl FnOnce() -> R,
         take: impl FnOnce(Answer) -> T,
-        patience: Duration,
+        max_wait: Duration,
         without: impl Future<Output = T>,
     ) -> T {
         let Some(Choice { peer: relay, .. }) = self.usable().filter(|it| it.shares_machine || !R::SPEAKS_FOR_MEMBERS)
@@ -154,7 +154,7 @@ impl Relay {
         let early = tokio::select! {
             biased;
             reply = &mut call => Some(reply),
-            () = self.lose_patience(&relay, patience) => None,
+            () = self.time_out(&relay, max_wait) => None,
         };
         match early {
             Some(Ok(Some(answer))) => take(answer),
@@ -165,7 +165,7 @@ impl Relay {
                     biased;
                     Ok(Some(answer)) = call => take(answer),
                     answer = without => {
-                        if began.elapsed() < patience {
+                        if began.elapsed() < max_wait {
                             *self.shunned_until.lock() = Instant::now() + SHUN;
                         }
                         answer
@@ -175,11 +175,11 @@ impl Relay {
         }
     }
 
-    async fn lose_patience(&self, relay: &Peer, patience: Duration) {
+    async fn time_out(&self, relay: &Peer, max_wait: Duration) {
         for _ in 0..ROUNDS_FOR_THE_BUSY {
-            sleep(patience / 2).await;
+            sleep(max_wait / 2).await;
             self.rpc.suspect(relay);
-            sleep(patience / 2).await;
+            sleep(max_wait / 2).await;
             if !self.rpc.is_responsive(relay) {
                 return;
             }

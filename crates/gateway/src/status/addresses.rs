@@ -1,6 +1,6 @@
 //! Where clients reach the gateways, for those clients that replace their list with the cluster's own.
 
-use super::PATIENCE;
+use super::TIMEOUT;
 use crate::Gateway;
 use epochal_model::{Member, NodeState, Status};
 use epochal_platform::requests;
@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, future::ready, pin::pin, sync::Arc, time::Durat
 use tokio::time::timeout;
 
 /// Python's client gives each gateway 100 ms to list the nodes, and fails its own request if none does.
-const PATIENCE_OF_CLIENTS: Duration = Duration::from_millis(40);
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(40);
 
 requests! {
     401 => ReadHttpAddress -> String,
@@ -27,7 +27,7 @@ impl Gateway {
     /// fallen silent since.
     pub async fn nodes(&self, is_hasty: bool) -> Nodes {
         let mut survey = pin!(join(self.shared_status(), self.http_addresses()));
-        let (status, addresses) = match timeout(PATIENCE_OF_CLIENTS, &mut survey).await {
+        let (status, addresses) = match timeout(CLIENT_TIMEOUT, &mut survey).await {
             Ok(heard) => heard,
             Err(_) => match self.last_nodes().filter(|_| is_hasty) {
                 Some(nodes) => return nodes,
@@ -64,7 +64,7 @@ impl Gateway {
             let roster = gateway.coordinator.roster();
             let asked = roster.members().filter(|(_, member)| member.roles.gateway).map(|(node, member)| {
                 let reply = timeout(
-                    gateway.rpc.patience_with(roster.peer(node), PATIENCE),
+                    gateway.rpc.timeout_for(roster.peer(node), TIMEOUT),
                     gateway.rpc.call(roster.peer(node), &ReadHttpAddress),
                 );
                 async move { Some((member.name.clone(), reply.await.ok()?.ok()?)) }

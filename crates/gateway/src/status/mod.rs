@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
 
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 /// A write that has waited this long for the watermark has failed, unless it was given more time.
 const STALL: Duration = Duration::from_secs(5);
 
@@ -82,13 +82,13 @@ impl Gateway {
     }
 
     /// Whether a majority of every replica set answers this gateway in time.
-    pub async fn reaches_replicas(&self, patience: Duration) -> bool {
+    pub async fn reaches_replicas(&self, max_wait: Duration) -> bool {
         let roster = &self.0.coordinator.roster();
         let sets = Vec::from_iter(roster.layout.iter().flat_map(Layout::sets).map(|set| roster.replicas(set)));
         let ask =
             |&node: &NodeId| async move { self.0.rpc.call(roster.peer(node), &ReadHealth).await.ok().map(|_| node) };
         let mut answers = FuturesUnordered::from_iter(BTreeSet::from_iter(sets.concat()).iter().map(ask));
-        let (mut heard, end) = (BTreeSet::new(), Instant::now() + patience);
+        let (mut heard, end) = (BTreeSet::new(), Instant::now() + max_wait);
         while let Ok(Some(answer)) = timeout_at(end, answers.next()).await {
             heard.extend(answer);
             if sets.iter().all(|set| set.iter().filter(|node| heard.contains(*node)).count() >= majority(set.len())) {
@@ -104,7 +104,7 @@ impl Gateway {
         let known = gateway.coordinator.roster();
         let healths = self.all_healths(&known);
         let ((overviews, mut healths), Indexes { shards, has_all_shards, split_terms, groups }) =
-            join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
+            join(join(gateway.coordinator.overviews(TIMEOUT), healths), gateway.shards()).await;
         // After a pause or a cut, it is the overviews that bring the roster up to date.
         let roster = gateway.coordinator.roster();
         healths.retain(|&node, _| known.present(node) == roster.present(node));
@@ -122,7 +122,7 @@ impl Gateway {
         let heard = overviews.iter().flatten().count();
         let is_proven = leader.is_none()
             && (gateway.coordinator.majority()..overviews.len()).contains(&heard)
-            && Box::pin(gateway.decide(Intent::Nothing, Instant::now() + PATIENCE)).await.is_ok();
+            && Box::pin(gateway.decide(Intent::Nothing, Instant::now() + TIMEOUT)).await.is_ok();
         let leader = leader.or(is_proven.then(|| gateway.coordinator.last_leader()));
         let progress = best_informed(overviews);
         let stall = progress.as_ref().filter(|progress| progress.watermark_age > STALL);
@@ -212,7 +212,7 @@ impl Gateway {
         };
         let healths = nodes
             .iter()
-            .map(|&node| timeout(self.0.rpc.patience_with(roster.peer(node), PATIENCE), health(roster.peer(node))));
+            .map(|&node| timeout(self.0.rpc.timeout_for(roster.peer(node), TIMEOUT), health(roster.peer(node))));
         let healths = join_all(healths.collect::<Vec<_>>()).await;
         let late = nodes.iter().zip(&healths).filter(|(_, health)| health.is_err());
         late.for_each(|(&node, _)| self.0.rpc.suspect(roster.peer(node)));
@@ -227,7 +227,7 @@ impl Gateway {
         let needed = match stall {
             Some(progress) => progress.sealed,
             None if healths.values().any(|health| lacks(health, watermark)) => {
-                let Ok(Some(epochs)) = timeout(PATIENCE, self.0.coordinator.follow(watermark)).await else { return };
+                let Ok(Some(epochs)) = timeout(TIMEOUT, self.0.coordinator.follow(watermark)).await else { return };
                 epochs[0].head.horizon
             }
             None => return,

@@ -1,6 +1,6 @@
 //! The load on each shard, and the terms that are split.
 
-use super::PATIENCE;
+use super::TIMEOUT;
 use crate::{Shared, heat::ReadWork};
 use epochal_model::{GroupId, Grouping, Index, IndexId, ReplicaSet, ShardStatus, Split, SplitStatus};
 use epochal_platform::in_proportion_to;
@@ -24,7 +24,7 @@ pub(super) struct Indexes {
 
 impl Shared {
     pub(super) async fn shards(&self) -> Indexes {
-        let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Default::default() };
+        let Ok(Ok(view)) = timeout(TIMEOUT, self.watermarks.fresh()).await else { return Default::default() };
         let mut by_group = BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new();
         let mut splits = Vec::new();
         let mut work = 0;
@@ -39,7 +39,7 @@ impl Shared {
             counts.push(async move {
                 let request =
                     CountWritten { group, shards: shards.iter().map(|&(index, shard)| (index.id, shard)).collect() };
-                let counts = timeout(PATIENCE, self.routes.ask(ReplicaSet::Group(group), &request, Hedge::Soon)).await;
+                let counts = timeout(TIMEOUT, self.routes.ask(ReplicaSet::Group(group), &request, Hedge::Soon)).await;
                 Vec::from_iter(shards.into_iter().zip(counts.ok().flatten().unwrap_or_default()))
             });
         }
@@ -63,7 +63,7 @@ impl Shared {
         let roster = self.coordinator.roster();
         let gateways = roster.members().filter(|(_, member)| member.roles.gateway);
         let calls = gateways.map(|(node, _)| {
-            timeout(self.rpc.patience_with(roster.peer(node), PATIENCE), self.rpc.call(roster.peer(node), &ReadWork))
+            timeout(self.rpc.timeout_for(roster.peer(node), TIMEOUT), self.rpc.call(roster.peer(node), &ReadWork))
         });
         let mut read = BTreeMap::new();
         for (index, by_shard) in join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().flatten().flatten() {

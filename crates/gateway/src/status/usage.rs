@@ -7,7 +7,7 @@ use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 
 /// What one replica takes up.
 pub struct ReplicaUsage {
@@ -62,7 +62,7 @@ impl Gateway {
         let roster = self.0.coordinator.roster();
         let asked = roster.members().map(|(node, member)| {
             let reply = timeout(
-                self.0.rpc.patience_with(roster.peer(node), PATIENCE),
+                self.0.rpc.timeout_for(roster.peer(node), TIMEOUT),
                 self.0.rpc.call(roster.peer(node), &ReadUsage),
             );
             async move {

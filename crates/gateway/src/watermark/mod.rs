@@ -12,7 +12,7 @@ pub mod speculation;
 #[cfg(test)]
 mod tests;
 
-use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
+use crate::relay::{READ_TIMEOUT, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Tenures, Watermark};
@@ -209,7 +209,7 @@ impl Watermarks {
         least: Option<Epoch>,
         time: Duration,
     ) -> Result<(View, bool), Error> {
-        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
+        let max_wait = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         let mut changes = self.latest.subscribe();
         let mut ticks_before = u32::MAX;
         loop {
@@ -221,7 +221,7 @@ impl Watermarks {
                 let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
                 match (&latest.view, latest.held.iter().chain(&latest.view).find(|view| will_do(view))) {
                     (Some(view), _) if latest.round >= round => return Ok((view.clone(), false)),
-                    (_, Some(view)) if latest.ticks >= patience => return Ok((view.clone(), true)),
+                    (_, Some(view)) if latest.ticks >= max_wait => return Ok((view.clone(), true)),
                     _ if is_hopeless => return Err(no_majority()),
                     _ => {}
                 }
@@ -358,7 +358,7 @@ impl Watermarks {
 
     async fn learn_held(&self) -> Option<Epoch> {
         match &self.relay {
-            Some(relay) => relay.ask_or(|| ReadHeld, identity, READ_PATIENCE, self.held_within_reach()).await,
+            Some(relay) => relay.ask_or(|| ReadHeld, identity, READ_TIMEOUT, self.held_within_reach()).await,
             None => self.held_within_reach().await,
         }
     }
@@ -428,15 +428,15 @@ impl Watermarks {
             self.hear(watermark);
             epoch
         };
-        relay.ask_or(request, take, READ_PATIENCE, directly).await
+        relay.ask_or(request, take, READ_TIMEOUT, directly).await
     }
 
     async fn ask_majority(&self, least: Epoch) -> Epoch {
-        self.wait_for_majority(least, self.routes.patience() / 2, Asker::Round).await
+        self.wait_for_majority(least, self.routes.hedge_delay() / 2, Asker::Round).await
     }
 
     /// Gets answers of `least` or more from a majority, however long that takes, and gives the lowest.
-    async fn wait_for_majority(&self, least: Epoch, mut patience: Duration, asker: Asker) -> Epoch {
+    async fn wait_for_majority(&self, least: Epoch, mut max_wait: Duration, asker: Asker) -> Epoch {
         let members = self.coordinator.members();
         let needed = self.coordinator.majority();
         // Gateways start at different members, to share the work out.
@@ -458,7 +458,7 @@ impl Watermarks {
             for &member in silent.iter().take(to_ask) {
                 calls.push(ask(member, request));
             }
-            let again = Instant::now() + patience;
+            let again = Instant::now() + max_wait;
             loop {
                 let (member, reply) = tokio::select! {
                     biased;
@@ -494,15 +494,15 @@ impl Watermarks {
             silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
             // Members that disagree are asked again, since a seat may get its vote back. So is a sole one in the end,
             // since its next roster may say where the others have moved.
-            if members.len() - silent.len() > 1 || asker == Asker::Round && patience >= MAX_HEDGE {
+            if members.len() - silent.len() > 1 || asker == Asker::Round && max_wait >= MAX_HEDGE {
                 silent = Vec::from_iter(0..members.len());
             }
             to_ask = members.len();
-            patience = (patience * 2).min(MAX_HEDGE);
+            max_wait = (max_wait * 2).min(MAX_HEDGE);
         }
     }
 
-    /// A large catalog takes longer than the patience of a round. So a member is asked for it once at a time, by a call
+    /// A large catalog takes longer than the timeout of a round. So a member is asked for it once at a time, by a call
     /// that outlives the round if need be, and meanwhile only for its watermark.
     fn ask(&self, member: usize, mut request: ReadWatermark) -> impl Future<Output = Option<Watermark>> + use<> {
         let fetches = request.catalog != NO_CATALOG && !self.is_fetching[member].swap(true, SeqCst);
@@ -514,10 +514,10 @@ impl Watermarks {
         let (answer, answered) = oneshot::channel();
         let (heard, coordinator, is_fetching) =
             (self.heard.clone(), self.coordinator.clone(), self.is_fetching.clone());
-        let (rpc, patience) = (self.rpc.clone(), self.routes.patience());
+        let (rpc, max_wait) = (self.rpc.clone(), self.routes.hedge_delay());
         let fetch = async move {
             let mut call = call;
-            let mut reply = match timeout(patience, &mut call).await {
+            let mut reply = match timeout(max_wait, &mut call).await {
                 Ok(reply) => reply,
                 Err(_) => {
                     // No round misses a member that the others outrun, but reads keep away from a silent one's zone.

@@ -4,7 +4,7 @@ use crate::admin::{not_sealed, outcome_unknown};
 use crate::relay::{ReadAllResults, StageAll};
 use crate::write::Request;
 use crate::write::grants::{Load, rest_of};
-use crate::write::growth::{TIME_FOR_A_TURN, defeated, footprint_of};
+use crate::write::growth::{TIME_FOR_A_TURN, footprint_of, too_many_conflicts};
 use crate::write::no_room::Try;
 use crate::write::retries::{Retry, Stop, outcomes};
 use crate::write::staging::{Deferral, Lack, Uploads, send, stage_all};
@@ -39,14 +39,14 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// How long a batch waits for a silent relay. Half of each is more than the usual wait, so few batches ping it.
-const STAGING_PATIENCE: Duration = Duration::from_millis(100);
-const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
+const STAGING_TIMEOUT: Duration = Duration::from_millis(100);
+const RESULTS_TIMEOUT: Duration = Duration::from_millis(200);
 /// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 /// A costly request whose turn would leave it less than this is refused, rather than left with an unknown outcome.
 const TIME_TO_APPLY: Duration = Duration::from_millis(500);
 /// How long a request waits for the room that is kept for others, which is more than they take.
-const DISK_PATIENCE: Duration = Duration::from_secs(2);
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct BatchTask {
     gateway: Arc<Shared>,
@@ -59,7 +59,7 @@ pub(crate) struct BatchTask {
     contestant: Option<u128>,
     /// The contestant for which the leader may be keeping a turn.
     awaited: Option<u128>,
-    /// Set if they have joined or left a team since they were aimed.
+    /// Set if they have joined or left a team since they were resolved.
     is_unaimed: bool,
 }
 
@@ -116,8 +116,8 @@ impl BatchTask {
         self.leave_contest();
         let mut has_waited = false;
         while let Err(Unsealed::PutOff(wait)) = sealed {
-            let Some(patient) = self.wait_out(wait, has_waited).await else { return };
-            (self, has_waited) = (patient, true);
+            let Some(waiter) = self.wait_out(wait, has_waited).await else { return };
+            (self, has_waited) = (waiter, true);
             sealed = self.seal(None).await;
             self.leave_contest();
         }
@@ -201,7 +201,7 @@ impl BatchTask {
     async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Unsealed> {
         let mut departed = turn.is_some().then(Instant::now);
         if std::mem::take(&mut self.is_unaimed) {
-            Box::pin(self.aim_again()).await;
+            Box::pin(self.resolve_again()).await;
         }
         let mut sliced = self.slice().await?;
         loop {
@@ -227,7 +227,7 @@ impl BatchTask {
                     // This may take several more proposals, which other clients' writes must not wait for.
                     drop(turn.take());
                     self.bear(&verdict).await.inspect_err(|_| self.unstage(&sliced))?;
-                    self.aim_again().await;
+                    self.resolve_again().await;
                     let is_mixed = self.team.is_none() && self.requests.len() > 1;
                     if self.requests.is_empty() {
                         return Err(not_sealed().into());
@@ -280,7 +280,7 @@ impl BatchTask {
             }
             (Outcome::Overtaken(_), _) => {
                 for request in self.requests.extract_if(.., |request| request.gives_up()) {
-                    let _ = request.reply.send(Err(defeated()));
+                    let _ = request.reply.send(Err(too_many_conflicts()));
                 }
                 if self.requests.is_empty() { Err(not_sealed().into()) } else { Ok(()) }
             }
@@ -297,7 +297,7 @@ impl BatchTask {
         }
     }
 
-    /// One that is overtaken is proposed again for as long as its premise can be renewed.
+    /// One that is overtaken is proposed again for as long as its read set can be renewed.
     async fn propose(
         &mut self,
         sliced: &Sliced,
@@ -317,7 +317,7 @@ impl BatchTask {
                 return Ok(verdict);
             };
             self.reopen_claims();
-            if !Box::pin(self.requests[0].renew_premise(&self.gateway, epoch)).await {
+            if !Box::pin(self.requests[0].renew_read_set(&self.gateway, epoch)).await {
                 return Ok(verdict);
             }
         }
@@ -375,10 +375,10 @@ impl BatchTask {
         }
     }
 
-    /// Only for a batch that was turned away. A request that cannot be aimed fails alone, and leaves it.
-    async fn aim_again(&mut self) {
+    /// Only for a batch that was turned away. A request that cannot be resolved fails alone, and leaves it.
+    async fn resolve_again(&mut self) {
         while self.team.is_some() {
-            let leavers = Box::pin(self.gateway.aim_team(&mut self.requests)).await;
+            let leavers = Box::pin(self.gateway.resolve_team(&mut self.requests)).await;
             if leavers.is_empty() {
                 return;
             }
@@ -386,10 +386,10 @@ impl BatchTask {
         }
         let awaited = std::mem::take(&mut self.requests).into_iter().filter(|request| request.claim.reopen());
         let gateway = &self.gateway;
-        let aims = awaited.map(|request| async move {
+        let resolved = awaited.map(|request| async move {
             let Request { writes, keyed, limits, account, deadline, .. } = &request;
-            let terms = request.terms_to_aim_again();
-            match gateway.aim_conceding(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
+            let terms = request.terms_to_resolve_again();
+            match gateway.resolve_conceding(writes, keyed.as_ref(), limits.as_ref(), account, terms, *deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
                     let shared = gateway.clone();
@@ -401,21 +401,20 @@ impl BatchTask {
                 }
             }
         });
-        self.requests = join_all(aims.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+        self.requests = join_all(resolved.collect::<Vec<_>>()).await.into_iter().flatten().collect();
     }
 
     /// Only for a batch that is new or was turned away. A request whose key may have expired fails alone, and leaves it.
     async fn slice(&mut self) -> Result<Sliced, Unsealed> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let is_late = |request: &mut Request| {
-            request.keyed.as_ref().is_some_and(|it| !it.patience.lasts(&self.gateway, view.time))
-        };
+        let is_late =
+            |request: &mut Request| request.keyed.as_ref().is_some_and(|it| !it.window.lasts(&self.gateway, view.time));
         if self.team.is_some() && self.requests.iter_mut().any(is_late) {
             return Err(Unsealed::Mixed);
         }
         for late in self.requests.extract_if(.., is_late) {
-            let _ = late.reply.send(Err(super::patience::too_late()));
+            let _ = late.reply.send(Err(super::retry_window::too_late()));
         }
         if self.requests.is_empty() {
             return Err(not_sealed().into());
@@ -474,7 +473,7 @@ impl BatchTask {
         let mut staging = pin!(self.stage(sliced, &deferrals));
         let mut place = None;
         let began = Instant::now();
-        let has_waited_for_disks = began + DISK_PATIENCE.min(self.deadline.saturating_duration_since(began) / 3);
+        let has_waited_for_disks = began + DISK_TIMEOUT.min(self.deadline.saturating_duration_since(began) / 3);
         loop {
             let deferral = tokio::select! {
                 biased;
@@ -547,7 +546,7 @@ impl BatchTask {
             return directly.await;
         }
         let request = || StageAll { roster: roster.version, stages: stages.clone() };
-        relay.ask_or(request, identity, STAGING_PATIENCE, directly).await
+        relay.ask_or(request, identity, STAGING_TIMEOUT, directly).await
     }
 
     fn contestant(&self) -> Option<u128> {
@@ -639,7 +638,7 @@ impl Shared {
             return directly.await;
         }
         let request = || ReadAllResults { epoch, batch, partitions: sliced.slices.keys().copied().collect() };
-        self.relay.ask_or(request, Some, RESULTS_PATIENCE, directly).await
+        self.relay.ask_or(request, Some, RESULTS_TIMEOUT, directly).await
     }
 }
 

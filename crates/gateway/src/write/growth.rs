@@ -6,10 +6,10 @@
 
 use crate::Shared;
 use crate::write::Request;
-use crate::write::patience::Keyed;
 use crate::write::present::Present;
 use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
+use crate::write::retry_window::Keyed;
 use crate::write::targets::Targets;
 use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
 use epochal_model::{Account, Action, ApiKey, Epoch, Error, ErrorKind, Field, IndexId, Write};
@@ -17,11 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
-/// After so many defeats a request brings no field by the documents that others have changed. Its writes to them fail for now,
+/// After so many conflicts a request brings no field by the documents that others have changed. Its writes to them fail for now,
 /// unless another brings what they need. Each try is staged anew, and counts against the partitions' throttles, so only a request
 /// that comes to no more than `BYTES_TO_RESTAGE` has more than the fewest.
-const FEWEST_DEFEATS: usize = 3;
-const MOST_DEFEATS: usize = 16;
+const FEWEST_CONFLICTS: usize = 3;
+const MOST_CONFLICTS: usize = 16;
 pub(super) const BYTES_TO_RESTAGE: usize = 64 << 10;
 /// The leader may have a request wait 2 seconds for earlier ones, and then for the pauses that their fields make.
 pub(super) const TIME_FOR_A_TURN: Duration = Duration::from_secs(3);
@@ -29,32 +29,32 @@ pub(super) const TIME_FOR_A_TURN: Duration = Duration::from_secs(3);
 const MAX_SMALL_EDIT: usize = 16 << 10;
 
 impl Request {
-    fn bearable_defeats(&self) -> usize {
-        (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_DEFEATS, MOST_DEFEATS)
+    fn bearable_conflicts(&self) -> usize {
+        (BYTES_TO_RESTAGE / self.size.bytes.max(1)).clamp(FEWEST_CONFLICTS, MOST_CONFLICTS)
     }
 
-    pub(super) fn terms_to_aim_again(&self) -> Terms<'_> {
-        let conceded = if self.defeats >= self.bearable_defeats() { &self.contested[..] } else { &[] };
+    pub(super) fn terms_to_resolve_again(&self) -> Terms<'_> {
+        let conceded = if self.conflicts >= self.bearable_conflicts() { &self.contested[..] } else { &[] };
         Terms { is_fresh: true, which_try: self.which_try, id_seed: self.id_seed, conceded, is_team: false }
     }
 
     /// Whether it would now concede a document, or give up.
     pub(super) fn is_losing(&self) -> bool {
-        self.defeats >= self.bearable_defeats() || self.gives_up()
+        self.conflicts >= self.bearable_conflicts() || self.gives_up()
     }
 
-    /// Whether it is to be refused as a whole after its last defeat.
+    /// Whether it is to be refused as a whole after its last conflict.
     pub(super) fn gives_up(&self) -> bool {
-        self.defeats >= 3 * self.bearable_defeats() || Instant::now() > self.contest_ends
+        self.conflicts >= 3 * self.bearable_conflicts() || Instant::now() > self.contest_ends
     }
 
     /// See [`Batch::contestant`](epochal_coordinator::Batch::contestant).
     pub(super) fn contestant(&self) -> Option<u128> {
-        (self.targets.growth.is_some() || self.defeats > 0).then_some(self.id_seed)
+        (self.targets.growth.is_some() || self.conflicts > 0).then_some(self.id_seed)
     }
 
-    /// For one that was overtaken in an epoch. Tells whether it now has a later premise, since its documents have not changed.
-    pub(super) async fn renew_premise(&mut self, gateway: &Shared, overtaken: Epoch) -> bool {
+    /// For one that was overtaken in an epoch. Tells whether it now has a later read set, since its documents have not changed.
+    pub(super) async fn renew_read_set(&mut self, gateway: &Shared, overtaken: Epoch) -> bool {
         let mut changed = Vec::new();
         let read_again = async {
             self.claim.reopen().then_some(())?;
@@ -73,15 +73,15 @@ impl Request {
         let unchanged_at = timeout_at(self.deadline, read_again).await.ok().flatten();
         self.contested.append(&mut changed);
         self.contested.sort();
-        self.defeats += usize::from(unchanged_at.is_none());
-        unchanged_at.zip(self.targets.growth.as_mut()).map(|(epoch, growth)| growth.premise.epoch = epoch).is_some()
+        self.conflicts += usize::from(unchanged_at.is_none());
+        unchanged_at.zip(self.targets.growth.as_mut()).map(|(epoch, growth)| growth.read_set.epoch = epoch).is_some()
     }
 }
 
 impl Shared {
-    /// Like [`Shared::aim`], but no write gives a field another type than an earlier one to a conceded document would have.
+    /// Like [`Shared::resolve`], but no write gives a field another type than an earlier one to a conceded document would have.
     /// Rather than that, all documents are conceded.
-    pub(super) async fn aim_conceding(
+    pub(super) async fn resolve_conceding(
         &self,
         writes: &[Write],
         keyed: Option<&Keyed>,
@@ -90,8 +90,9 @@ impl Shared {
         terms: Terms<'_>,
         deadline: Instant,
     ) -> Result<Targets, Stop> {
-        let aim = |conceded| Box::pin(self.aim(writes, keyed, limits, account, Terms { conceded, ..terms }, deadline));
-        let in_order = aim(&[]).await?;
+        let resolve =
+            |conceded| Box::pin(self.resolve(writes, keyed, limits, account, Terms { conceded, ..terms }, deadline));
+        let in_order = resolve(&[]).await?;
         if terms.conceded.is_empty() || in_order.growth.is_none() {
             return Ok(in_order);
         }
@@ -100,12 +101,12 @@ impl Shared {
         let all = Vec::from_iter(BTreeSet::from_iter(writes.iter().filter_map(hash)));
         let wanted = new_paths(&in_order);
         for conceded in [terms.conceded, &all] {
-            let targets = aim(conceded).await?;
+            let targets = resolve(conceded).await?;
             if new_paths(&targets).iter().all(|(path, field)| wanted.get(path).is_none_or(|it| it == field)) {
                 return Ok(targets);
             }
         }
-        Err(defeated().into())
+        Err(too_many_conflicts().into())
     }
 }
 
@@ -119,7 +120,7 @@ fn new_paths(targets: &Targets) -> BTreeMap<(IndexId, &str), Option<&Field>> {
     paths
 }
 
-pub(super) fn defeated() -> Error {
+pub(super) fn too_many_conflicts() -> Error {
     ErrorKind::Overloaded.because("not applied: other clients keep changing a document to which it brings a new field")
 }
 

@@ -12,17 +12,17 @@ mod grants;
 mod growth;
 mod line;
 mod no_room;
-pub mod patience;
 mod present;
 mod rehearsal;
 mod retries;
+pub mod retry_window;
 mod sight;
 mod space;
 pub mod staging;
 mod targets;
 mod teams;
 mod timing;
-mod turn;
+mod trial;
 
 use crate::admin::outcome_unknown;
 use crate::admission::{Ticket, Work};
@@ -31,9 +31,9 @@ use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
 use crate::write::line::{Line, Lines};
 use crate::write::no_room::Try;
-use crate::write::patience::Keyed;
 use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
+use crate::write::retry_window::Keyed;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
@@ -91,10 +91,10 @@ pub(crate) struct Request {
     pub which_try: Try,
     pub deadline: Instant,
     /// How often another write has changed a document by which it [brings a field](growth).
-    defeats: usize,
+    conflicts: usize,
     /// Those documents, ascending.
     contested: Vec<DocumentHash>,
-    /// After a later defeat it is refused, rather than left with an unknown outcome.
+    /// After a later conflict it is refused, rather than left with an unknown outcome.
     contest_ends: Instant,
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
@@ -139,7 +139,7 @@ impl Gateway {
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
         let terms = Terms { is_fresh: true, which_try: Try::First, id_seed: 0, conceded: &[], is_team: false };
         let mut targets =
-            match self.0.aim(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), terms, deadline).await {
+            match self.0.resolve(&[write], keyed.as_ref(), self.limits(), &self.0.pool.open(), terms, deadline).await {
                 Ok(targets) => targets,
                 Err(Stop::Refused(error)) => return Err(error),
                 Err(Stop::Applied(_)) => return Err(outcome_unknown()),
@@ -275,16 +275,16 @@ impl Gateway {
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
         let terms = Terms { is_fresh: false, which_try, id_seed, conceded: &[], is_team: false };
-        let targets = match self.0.aim(&writes, keyed.as_ref(), self.limits(), &account, terms, deadline).await {
+        let targets = match self.0.resolve(&writes, keyed.as_ref(), self.limits(), &account, terms, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
         account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
-        let mut turn = None;
+        let mut trial = None;
         if targets.estimate.is_amplified() && which_try.is_first() {
             // Those that wait here are no sign of an overload.
             drop(ticket);
-            turn = Some(
+            trial = Some(
                 queue.enter(Line::Amplified, size.bytes, deadline.saturating_duration_since(Instant::now())).await?,
             );
             ticket = self.0.admission.enter(Work::Write)?;
@@ -301,7 +301,7 @@ impl Gateway {
             limits: self.limits().cloned(),
             which_try,
             deadline,
-            defeats: 0,
+            conflicts: 0,
             contested: Vec::new(),
             contest_ends: deadline - growth::TIME_FOR_A_TURN.min(timeout * 3 / 4),
             claim: claim.clone(),
@@ -309,7 +309,7 @@ impl Gateway {
             size,
             account,
         };
-        let goes_alone = window.is_some() || turn.is_some() || mirrors;
+        let goes_alone = window.is_some() || trial.is_some() || mirrors;
         if let Some(lane) = request.lane().filter(|_| !goes_alone) {
             teams::join(&self.0, lane, request);
         } else if goes_alone || request.targets.growth.is_some() {
@@ -317,7 +317,7 @@ impl Gateway {
             let work = request.size.bytes / 2;
             let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));
             let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
-            self.0.host.spawn(batch.map(|()| drop((window, turn)))).detach();
+            self.0.host.spawn(batch.map(|()| drop((window, trial)))).detach();
         } else {
             queue.requests.lock().push_back(request);
             queue.arrived.notify_one();
@@ -420,25 +420,25 @@ impl Queue {
 pub(crate) async fn form_batches(gateway: Arc<Shared>) {
     let queue = &gateway.queue;
     let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));
-    let mut turn = None;
+    let mut trial = None;
     loop {
         while let Some(requests) = queue.take(true) {
             gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
         }
-        if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
-            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, turn.take())).detach();
+        if let Some(requests) = trial.as_ref().and_then(|_| queue.take(false)) {
+            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, trial.take())).detach();
         }
         tokio::select! {
             biased;
-            granted = next_turn(&gateway, &turns), if turn.is_none() => turn = granted,
+            granted = next_turn(&gateway, &turns), if trial.is_none() => trial = granted,
             () = queue.arrived.notified() => {}
         }
     }
 }
 
-async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
+async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, trial: Option<OwnedSemaphorePermit>) {
     let (queue, clients) = (&gateway.queue, requests.len());
-    BatchTask::run(gateway.clone(), requests, turn).await;
+    BatchTask::run(gateway.clone(), requests, trial).await;
     let waiting = queue.requests.lock().len();
     queue.timing.end_round(round, waiting + clients);
     if gateway.coordinator.is_hasty() {
@@ -447,7 +447,7 @@ async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, tur
 }
 
 async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
-    let turn = turns.clone().acquire_owned().await.ok();
+    let trial = turns.clone().acquire_owned().await.ok();
     let waiting = gateway.queue.requests.lock().len();
     let departure = match gateway.coordinator.is_hasty() {
         true => gateway.queue.timing.departure_in_haste(waiting),
@@ -456,7 +456,7 @@ async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSema
     if let Some(departure) = departure.filter(|&departure| departure > Instant::now()) {
         sleep_until(departure).await;
     }
-    turn
+    trial
 }
 
 fn had_no_room(outcome: &WriteOutcome) -> bool {

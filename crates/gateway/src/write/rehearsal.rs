@@ -17,9 +17,9 @@ use crate::write::grants::{Purse, Tab};
 use crate::write::no_room::Try;
 use crate::write::present::{Key, Present};
 use crate::write::targets::{Stretch, Targets, out_of_time, work_to_read};
-use crate::write::turn::Turn;
+use crate::write::trial::Trial;
 use crate::{Shared, no_majority};
-use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, Premise, Target};
+use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, ReadSet, Target};
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_GROWN_COST};
 use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Provenance, Write, WriteOutcome};
 use epochal_platform::Deadline;
@@ -27,7 +27,7 @@ use epochal_script::compile;
 use epochal_source::Discovery;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How a request is to be aimed.
+/// How a request is to be resolved.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms<'a> {
     /// If not, the catalog that the gateway already has is tried first.
@@ -119,7 +119,7 @@ impl Shared {
 
         let keys = Vec::from_iter(rehearsed.iter().filter_map(|&(_, _, key, _)| key));
         let mut present = Present::new(self, view, keys, with_sources, account.part()).await;
-        let mut premise = Premise::at(present.epoch());
+        let mut read_set = ReadSet::at(present.epoch());
         let partitions = roster.layout.as_ref().ok_or_else(no_majority)?.partitions();
         let mut purse =
             terms.which_try.is_first().then(|| Purse::new(self, writes, terms.id_seed, targets.estimate, partitions));
@@ -139,7 +139,7 @@ impl Shared {
             let mut earlier = earlier.unwrap_or_default();
             // No partition turns down a document of a backup for its cost.
             let is_restored = write.extras.as_ref().is_some_and(|it| it.provenance.0 == Some(Provenance::Backup));
-            let mut turn = Turn {
+            let mut trial = Trial {
                 write,
                 position,
                 index,
@@ -161,27 +161,27 @@ impl Shared {
             let is_conceded = |(index, id): Key| terms.conceded.binary_search(&DocumentHash::of(index, id)).is_ok();
             if earlier.is_open || key.is_some_and(is_conceded) {
                 targets.guarded.insert(position);
-            } else if again.is_some() || reads_source || turn.spells_out_a_new_field()? {
+            } else if again.is_some() || reads_source || trial.spells_out_a_new_field()? {
                 let found = if let Some(key) = key { present.get(key).await? } else { None };
-                stretch.add(turn.work(found)).await;
+                stretch.add(trial.work(found)).await;
                 let made = earlier.version.as_ref().map(|(document, _)| document);
-                let new = turn.take(found, made, targets)?;
-                let brings_field = turn.discovery.schema().extent() != extent;
+                let new = trial.take(found, made, targets)?;
+                let brings_field = trial.discovery.schema().extent() != extent;
                 if let Some((index, id)) = key.filter(|_| brings_field) {
-                    premise.add(index, id, if is_first { turn.least_upset(found) } else { Impact::Edit });
+                    read_set.add(index, id, if is_first { trial.least_upset(found) } else { Impact::Edit });
                     targets.met.push((index, id.into(), found.map(|found| found.seq)));
                 }
                 let refusal = targets.refusals.get(&position);
                 if again.is_some()
                     && refusal.is_none()
-                    && let Some(new) = turn.settle(made.or(found), new, brings_field)
+                    && let Some(new) = trial.settle(made.or(found), new, brings_field)
                 {
                     let held = account.part();
                     held.charge(new.bytes())?;
                     earlier.version = Some((new, held));
                 }
                 let failure = refusal.or(targets.unmappable.get(&position).map(|it| &it.error));
-                earlier.is_open = turn.is_open || failure.is_some_and(|error| error.kind.is_temporary());
+                earlier.is_open = trial.is_open || failure.is_some_and(|error| error.kind.is_temporary());
             }
             match (again, key) {
                 (Some(key), _) => _ = written.insert(key, earlier),
@@ -204,7 +204,7 @@ impl Shared {
         }
         let change = |(discovery, target, _): (Discovery, _, _)| Some((target, discovery.finish()?));
         let changes = Vec::from_iter(indexes.into_values().filter_map(change));
-        targets.growth = (!changes.is_empty()).then(|| Box::new(Growth { changes, premise }));
+        targets.growth = (!changes.is_empty()).then(|| Box::new(Growth { changes, read_set }));
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! gone or the disks are full, has its key looked up before anything is created or refused.
 
 use crate::admin::outcome_unknown;
-use crate::write::patience::{Keyed, too_late};
+use crate::write::retry_window::{Keyed, too_late};
 use crate::{Gateway, Shared, deadline, punctual};
 use epochal_coordinator::{Decision, Intent, KeyUse, Limits, Outcome};
 use epochal_model::{ApiKey, Epoch, Error, IdempotencyKey, Partitioning, ReplicaSet, Write, WriteOutcome};
@@ -59,7 +59,7 @@ impl Shared {
         by: Instant,
     ) -> Result<(), Stop> {
         let time = self.log_time(by).await?;
-        if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
+        if keyed.is_some_and(|it| !it.window.lasts(self, time)) {
             return Err(too_late().into());
         }
         let key = keyed.map(|it| it.key);

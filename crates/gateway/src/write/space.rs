@@ -1,7 +1,7 @@
 //! Refuses writes while the disks are nearly full.
 
-use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
+use crate::write::retry_window::Keyed;
 use crate::write::staging::Lack;
 use crate::{Shared, no_majority, punctual};
 use epochal_coordinator::{Intent, Roster};

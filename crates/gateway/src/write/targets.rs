@@ -6,9 +6,9 @@
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
 use crate::write::dry_run::{estimate, may_amplify};
-use crate::write::patience::Keyed;
 use crate::write::rehearsal::{self, Terms};
 use crate::write::retries::Stop;
+use crate::write::retry_window::Keyed;
 use crate::write::sight;
 use crate::{Shared, no_majority};
 use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
@@ -117,7 +117,7 @@ pub(super) fn is_for_a_limit(error: &Error) -> bool {
 
 impl Shared {
     /// Finds the targets of some writes, having created the indexes and fields that they need.
-    pub(crate) async fn aim(
+    pub(crate) async fn resolve(
         &self,
         writes: &[Write],
         keyed: Option<&Keyed>,

@@ -3,12 +3,12 @@
 //! Those that rely on the same document get in only one after another, and each change of a mapping is followed by a pause. So
 //! while some are under way, later ones wait in a *lane*, and then go as a *team*: one batch, which is rehearsed as if it were one
 //! bulk. Each member's targets then rest on the earlier members, so the coordinator takes a team only whole. Whoever leaves one
-//! is aimed again, and so are those who stay.
+//! is resolved again, and so are those who stay.
 
 use crate::Shared;
 use crate::write::Request;
 use crate::write::batch::BatchTask;
-use crate::write::growth::{BYTES_TO_RESTAGE, defeated};
+use crate::write::growth::{BYTES_TO_RESTAGE, too_many_conflicts};
 use crate::write::no_room::Try;
 use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 const MAX_BYTES_OF_A_MEMBER: usize = BYTES_TO_RESTAGE / 4;
-/// So many batches may be bringing fields to one index before any request waits, unless they would defeat each other.
+/// So many batches may be bringing fields to one index before any request waits, unless they would conflict with each other.
 const BATCHES_FOR_AN_INDEX: usize = 4;
 /// A batch that is held up keeps its lane waiting for no longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -37,7 +37,7 @@ type LaneId = (Shares, Option<[u8; 32]>);
 /// What the members of a team have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Shares {
-    /// Any other write to it would defeat them.
+    /// Any other write to it would conflict with them.
     Document(DocumentHash),
     Index(IndexId),
 }
@@ -54,7 +54,7 @@ impl Request {
         let growth = self.targets.growth.as_ref()?;
         let is_step = self.keyed.as_ref().is_some_and(|it| matches!(it.key.life.0, KeyLife::OfStep { .. }));
         let ([(target, _)], Try::First, false) = (&growth.changes[..], self.which_try, is_step) else { return None };
-        let shares = growth.premise.first_upset_by_any_write().map_or(Shares::Index(target.index), Shares::Document);
+        let shares = growth.read_set.first_upset_by_any_write().map_or(Shares::Index(target.index), Shares::Document);
         (self.size.bytes <= MAX_BYTES_OF_A_MEMBER).then(|| (shares, self.limits.as_ref().map(|key| key.digest)))
     }
 }
@@ -113,21 +113,24 @@ impl Lanes {
 impl Shared {
     /// Takes out and gives the members whose idempotency keys are not known to be free. One such turns a whole team away.
     pub(super) async fn take_retries(&self, members: &mut Vec<Request>, by: Instant) -> Vec<Request> {
-        let probes = members.iter().map(|member| self.refuse_unless_applied(defeated(), member.keyed.as_ref(), by));
+        let probes =
+            members.iter().map(|member| self.refuse_unless_applied(too_many_conflicts(), member.keyed.as_ref(), by));
         let mut stops = join_all(probes.collect::<Vec<_>>()).await.into_iter();
-        members.extract_if(.., |_| !matches!(stops.next(), Some(Stop::Refused(it)) if it == defeated())).collect()
+        members
+            .extract_if(.., |_| !matches!(stops.next(), Some(Stop::Refused(it)) if it == too_many_conflicts()))
+            .collect()
     }
 
-    /// Aims a team of which no proposal can be sealed. Takes out and gives those who are to go alone, since nobody is to be
-    /// refused for what the others need. If there are any, the rest are not aimed yet.
-    pub(super) async fn aim_team(&self, members: &mut Vec<Request>) -> Vec<Request> {
+    /// Resolves a team of which no proposal can be sealed. Takes out and gives those who are to go alone, since nobody is to be
+    /// refused for what the others need. If there are any, the rest are not resolved yet.
+    pub(super) async fn resolve_team(&self, members: &mut Vec<Request>) -> Vec<Request> {
         members.retain(|member| member.claim.reopen());
         let Some(deadline) = members.iter().map(|member| member.deadline).max() else { return Vec::new() };
         let writes = Vec::from_iter(members.iter().flat_map(|member| &member.writes).cloned());
         let first = &members[0];
-        let terms = Terms { is_team: true, ..first.terms_to_aim_again() };
+        let terms = Terms { is_team: true, ..first.terms_to_resolve_again() };
         let Ok(mut all) =
-            self.aim_conceding(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await
+            self.resolve_conceding(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await
         else {
             return std::mem::take(members);
         };

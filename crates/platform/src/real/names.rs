@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 /// Once a lookup has taken this long, the answer before it is used. Names move, so it is never preferred.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 
 type LookUp = dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync;
 
@@ -52,7 +52,7 @@ impl Names {
         let (host, port) = parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "expected host:port"))?;
 
         let (mut name, asked_at) = self.ask(host)?;
-        let _ = timeout_at(asked_at + PATIENCE, name.wait_for(|name| name.asked_at != Some(asked_at))).await;
+        let _ = timeout_at(asked_at + TIMEOUT, name.wait_for(|name| name.asked_at != Some(asked_at))).await;
         let name = name.wait_for(|name| name.asked_at != Some(asked_at) || !name.addresses.is_empty()).await;
         let name = name.map_err(io::Error::other)?;
         if name.addresses.is_empty() {

@@ -11,7 +11,7 @@ use std::{fs, thread};
 
 /// A blocking lock could not be given up on.
 const TRY_EVERY: Duration = Duration::from_millis(2);
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 static COMMON_FOLDER: OnceLock<PathBuf> = OnceLock::new();
 
@@ -41,7 +41,7 @@ impl Turns {
         let Some(folder) = &self.folder else { return work() };
         // Each of those that are waiting has a try first.
         thread::sleep(self.last_ended.map_or(Duration::ZERO, |ended| TRY_EVERY.saturating_sub(ended.elapsed())));
-        let deadline = Instant::now() + if self.has_given_up { Duration::ZERO } else { PATIENCE };
+        let deadline = Instant::now() + if self.has_given_up { Duration::ZERO } else { TIMEOUT };
         self.has_given_up = loop {
             match folder.try_lock() {
                 Err(fs::TryLockError::WouldBlock) if Instant::now() < deadline => thread::sleep(TRY_EVERY),
@@ -63,7 +63,7 @@ fn a_turn_keeps_others_out_but_one_that_never_ends_is_waited_for_only_once() {
 
     neighbour.try_lock().unwrap();
     let began = Instant::now();
-    assert!(turns.take(|| began.elapsed()) >= PATIENCE && turns.has_given_up);
+    assert!(turns.take(|| began.elapsed()) >= TIMEOUT && turns.has_given_up);
 
     neighbour.unlock().unwrap();
     assert!(turns.take(|| neighbour.try_lock()).is_err() && !turns.has_given_up);

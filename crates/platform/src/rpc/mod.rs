@@ -385,7 +385,7 @@ impl Rpc {
     }
 
     /// How long to wait for a peer, in asking all of them something.
-    pub fn patience_with(&self, peer: &Peer, usual: std::time::Duration) -> std::time::Duration {
+    pub fn timeout_for(&self, peer: &Peer, usual: std::time::Duration) -> std::time::Duration {
         if self.has_long_been_silent(peer) { usual / 4 } else { usual }
     }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 /// For the whole of a wait, so that sending a byte now and then gains nothing.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Bounds how many connections of strangers there are, and how long each lasts.
 pub struct Lobby {
@@ -79,7 +79,7 @@ impl Ticket {
     /// Runs `work`, or drops it if the connection must make room or has waited too long.
     pub async fn unless_turned_out<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let turned_out = async {
-            let is_late = tokio::time::timeout(PATIENCE, self.turned_out.notified()).await.is_err();
+            let is_late = tokio::time::timeout(TIMEOUT, self.turned_out.notified()).await.is_err();
             // Whoever takes the ticket off the list has the say. The notice of that may just have missed the timeout.
             if is_late && !self.leave() {
                 self.turned_out.notified().await;
@@ -119,9 +119,9 @@ mod tests {
         let lobby = Lobby::new(3);
         let friend = lobby.enter([10, 0, 0, 1].into());
         let flood: Vec<Ticket> = (0..100).map(|_| lobby.enter([10, 0, 0, 2].into())).collect();
-        assert!(lasts(&friend, PATIENCE / 2).await);
+        assert!(lasts(&friend, TIMEOUT / 2).await);
         for (place, ticket) in flood.iter().enumerate() {
-            assert_eq!(lasts(ticket, PATIENCE / 2).await, place >= 98);
+            assert_eq!(lasts(ticket, TIMEOUT / 2).await, place >= 98);
         }
         drop((friend, flood));
         assert!(lobby.waiting.lock().sources.is_empty());
@@ -132,7 +132,7 @@ mod tests {
         let lobby = Lobby::new(2);
         let [known, stranger] = [(); 2].map(|()| lobby.enter([10, 0, 0, 1].into()));
         assert!(known.leave());
-        assert!(lasts(&known, 100 * PATIENCE).await);
-        assert!(!lasts(&stranger, 2 * PATIENCE).await);
+        assert!(lasts(&known, 100 * TIMEOUT).await);
+        assert!(!lasts(&stranger, 2 * TIMEOUT).await);
     }
 }

@@ -29,7 +29,7 @@ const MAX_PULL_WAIT: Duration = Duration::from_secs(256);
 const RECORD_BYTES: usize = 4 << 20;
 /// The groups get an epoch at the same moment, so their reports come close together.
 const BUNDLE_WAIT: Duration = Duration::from_millis(2);
-const MEMBER_PATIENCE: Duration = Duration::from_millis(100);
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The partition whose nodes relay for a group. With few groups, or on nodes that hold documents, the extra step would
 /// cost more than it saves.
@@ -75,7 +75,7 @@ struct Block {
 struct Puller {
     feeds: Feeds,
     /// How long the next pull may take.
-    patience: Duration,
+    max_wait: Duration,
 }
 
 /// The reports that wait to be sent to one member. Replicas repeat themselves, so one that is lost is not sent again.
@@ -120,7 +120,7 @@ impl Relay {
         let first_dealt = partitions.place_of(partition)?;
         let dealt = || groups.ids().skip(first_dealt).step_by(partitions.count.into());
         let new = || {
-            let puller = Puller { feeds: Feeds::new(dealt().collect()), patience: RECORD_WAIT }.into();
+            let puller = Puller { feeds: Feeds::new(dealt().collect()), max_wait: RECORD_WAIT }.into();
             Arc::new(Block { puller, recent: watch::Sender::default() })
         };
         let mut blocks = self.blocks.lock();
@@ -137,7 +137,7 @@ impl Relay {
         }
         if self.bundles.iter().filter(|bundle| !bundle.is_stuck.load(Relaxed)).count() < majority(self.bundles.len()) {
             // If every relay refuses, all of their groups keep trying.
-            sleep(MEMBER_PATIENCE).await;
+            sleep(MEMBER_TIMEOUT).await;
             return Err(Refusal::Behind);
         }
         let coordinator = &self.context.coordinator;
@@ -157,8 +157,8 @@ impl Block {
                 if first > epoch {
                     return Ok(());
                 }
-                let pulled = timeout(puller.patience, puller.feeds.pull(context, first, false)).await;
-                puller.patience = if pulled.is_ok() { RECORD_WAIT } else { MAX_PULL_WAIT.min(2 * puller.patience) };
+                let pulled = timeout(puller.max_wait, puller.feeds.pull(context, first, false)).await;
+                puller.max_wait = if pulled.is_ok() { RECORD_WAIT } else { MAX_PULL_WAIT.min(2 * puller.max_wait) };
                 // Large records are left to the groups, since all of theirs would be kept here at once.
                 match pulled?.ok() {
                     Some(pulled) => self.recent.send_modify(|recent| {
@@ -191,7 +191,7 @@ impl Bundle {
                 continue;
             }
             let mut sent = std::pin::pin!(context.coordinator.pass_on(&member, reports));
-            let is_taken = match timeout(MEMBER_PATIENCE, &mut sent).await {
+            let is_taken = match timeout(MEMBER_TIMEOUT, &mut sent).await {
                 Ok(is_taken) => is_taken,
                 Err(_) => {
                     self.is_stuck.store(true, Relaxed);

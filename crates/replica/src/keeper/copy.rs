@@ -19,9 +19,9 @@ use std::{cmp::Reverse, convert::Infallible, future::pending, io, io::Write, tim
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// A lender reads its whole store in order to verify it.
-const VERIFY_PATIENCE: Duration = Duration::from_secs(1800);
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Putting a copy in place takes one more small file, before it frees anything.
 const ADOPTION_BYTES: u64 = 512;
 /// So many keep the link busy while the disk syncs.
@@ -129,7 +129,7 @@ impl<'a> Copier<'a> {
             if !offers.is_empty() && !rpc.is_responsive(&peer) {
                 continue;
             }
-            let Ok(Ok(Ok(offer))) = timeout(PATIENCE, rpc.call(&peer, &request)).await else { continue };
+            let Ok(Ok(Ok(offer))) = timeout(TIMEOUT, rpc.call(&peer, &request)).await else { continue };
             if offer.epoch < self.min_checkpoint {
                 continue;
             }
@@ -230,8 +230,8 @@ impl Loan<'_> {
                     (_, offset) = (files.next(), 0);
                     continue;
                 }
-                let (asked, patience) = (host.now(), PATIENCE * (1 + calls.len() as u32));
-                let call = timeout(patience, rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file, offset }));
+                let (asked, max_wait) = (host.now(), TIMEOUT * (1 + calls.len() as u32));
+                let call = timeout(max_wait, rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file, offset }));
                 calls.push_back(call.map(move |reply| (reply, expected, asked)));
                 offset += expected;
             }
@@ -286,7 +286,7 @@ impl Loan<'_> {
         match self.context.host.blocking(move || check_file(&dir, &owned)).await {
             Err(error) if is_damage(&error) => {
                 tracing::warn!("{}: {} has lent a damaged file, and is told so: {error}", self.set, self.peer);
-                let told = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(self.set)));
+                let told = timeout(VERIFY_TIMEOUT, self.context.rpc.call(self.peer, &VerifyStore(self.set)));
                 self.context.host.spawn(async move { drop(told.await) }).detach();
                 Err(CopyError::DamagedLender)
             }
@@ -317,7 +317,7 @@ impl Loan<'_> {
             tracing::warn!("{set}: a copy needs {missing} bytes, and the disk has room for only {}", free + old);
             return Err(CopyError::Interrupted);
         }
-        let verified = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(set))).await;
+        let verified = timeout(VERIFY_TIMEOUT, self.context.rpc.call(self.peer, &VerifyStore(set))).await;
         let Ok(Ok(Ok(()))) = verified else { return Err(CopyError::Interrupted) };
         tracing::warn!("{set}: the disk has no room for two stores, so the old one goes first");
         let store = self.home.store.clone();
@@ -330,8 +330,8 @@ impl Loan<'_> {
         let offset = self.offer.files.first().map_or(0, |file| file.length);
         let nothing = ReadCopy { set: self.set, id: self.offer.id, file: 0, offset };
         loop {
-            sleep(PATIENCE).await;
-            let _ = timeout(PATIENCE, self.context.rpc.call(self.peer, &nothing)).await;
+            sleep(TIMEOUT).await;
+            let _ = timeout(TIMEOUT, self.context.rpc.call(self.peer, &nothing)).await;
         }
     }
 }

@@ -13,13 +13,13 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// How long neither upstream nor a peer may supply an epoch before the peers are asked whether they have it at all.
-pub(super) const GAP_PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const GAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Keeper<'_> {
     /// Sets or clears the replica's `gap`, given an epoch that upstream no longer has.
     pub(super) async fn look_for_gap(&self, epoch: Epoch) {
         let set = self.set;
-        let ask = |peer| timeout(GAP_PATIENCE, self.context.rpc.call(&peer, &Lacks { set, epoch }));
+        let ask = |peer| timeout(GAP_TIMEOUT, self.context.rpc.call(&peer, &Lacks { set, epoch }));
         let lenders = self.context.lenders(set, self.incarnation.node);
         let replies = join_all(lenders.into_iter().map(ask).collect::<Vec<_>>()).await;
         let gap = is_lost(replies.iter().map(|reply| matches!(reply, Ok(Ok(Ok(true)))))).then(|| describe(set, epoch));

@@ -24,14 +24,14 @@ impl Default for Turns {
 }
 
 /// It ends when it is dropped.
-pub(crate) struct Turn {
+pub(crate) struct LargeRecordPermit {
     _ends: oneshot::Sender<()>,
 }
 
-impl Turn {
+impl LargeRecordPermit {
     /// Makes the turn last until the first of the records has been logged and applied, and so is dropped.
     pub fn last_for(self, mut records: Vec<Bytes>) -> Vec<Bytes> {
-        struct InHand(Bytes, #[allow(dead_code, reason = "it is only held")] Turn);
+        struct InHand(Bytes, #[allow(dead_code, reason = "it is only held")] LargeRecordPermit);
         impl AsRef<[u8]> for InHand {
             fn as_ref(&self) -> &[u8] {
                 &self.0
@@ -54,7 +54,7 @@ impl Context {
         }
     }
 
-    pub async fn turn_for_large_record(&self) -> Turn {
+    pub async fn turn_for_large_record(&self) -> LargeRecordPermit {
         let permit = self.large_records.0.clone().acquire_owned().await.expect("it is never closed");
         let (ends, ended) = oneshot::channel();
         let hold = async move {
@@ -62,6 +62,6 @@ impl Context {
             drop(permit);
         };
         self.host.spawn(hold).detach();
-        Turn { _ends: ends }
+        LargeRecordPermit { _ends: ends }
     }
 }

@@ -19,7 +19,7 @@ mod window;
 
 use crate::context::Context;
 use crate::home::Verdict;
-use crate::keeper::gap::GAP_PATIENCE;
+use crate::keeper::gap::GAP_TIMEOUT;
 use crate::keeper::lagging::{FAR, Schedule};
 use crate::keeper::poison::Poison;
 use crate::messages::ReadLog;
@@ -42,9 +42,9 @@ use tokio::time::sleep;
 /// How many fetches may be applied before they are logged.
 const UNLOGGED_FETCHES: usize = 16;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
-const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
+const UPSTREAM_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer may take to begin sending its log, before the other is asked too.
-const LENDER_PATIENCE: Duration = Duration::from_millis(150);
+const LENDER_TIMEOUT: Duration = Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// Where a replica's records normally come from.
@@ -54,7 +54,7 @@ pub(crate) trait Upstream: Send {
 }
 
 /// Applies one record to a replica's store. A small record may [cost](epochal_model::cost) much, so this is given a
-/// limit, the caller's *patience*, in units of cost. Beyond that it may give up and return false.
+/// limit, which the caller gives in units of cost. Beyond that it may give up and return false.
 pub(crate) type Apply = Arc<dyn Fn(&Bytes, u64) -> io::Result<bool> + Send + Sync>;
 
 /// Why a replica cannot be kept up any longer.
@@ -189,7 +189,7 @@ impl Keeper<'_> {
             let from_peers_if_overdue = async {
                 self.context.is_sealed(first).await;
                 loop {
-                    sleep(UPSTREAM_PATIENCE).await;
+                    sleep(UPSTREAM_TIMEOUT).await;
                     if let Some(records) = self.fetch_from_peers(first).await? {
                         return Ok(records);
                     }
@@ -208,11 +208,11 @@ impl Keeper<'_> {
             }
             match self.fetch_from_peers(first).await? {
                 Some(records) => return Ok(records),
-                None if self.replica.gap.lock().is_some() => sleep(UPSTREAM_PATIENCE).await,
+                None if self.replica.gap.lock().is_some() => sleep(UPSTREAM_TIMEOUT).await,
                 None => sleep(RETRY).await,
             }
             let now = self.context.host.now();
-            if now >= *next_look_for_gap.get_or_insert(now + GAP_PATIENCE) {
+            if now >= *next_look_for_gap.get_or_insert(now + GAP_TIMEOUT) {
                 self.look_for_gap(first).await;
                 next_look_for_gap = None;
             }
@@ -231,7 +231,7 @@ impl Keeper<'_> {
     async fn fetch_from_peers(&self, first: Epoch) -> Result<Option<Vec<Bytes>>, Halt> {
         let Keeper { context, set, incarnation, .. } = *self;
         let request = |has_turn| ReadLog { set, first, has_turn: Since(has_turn) };
-        let mut answer = context.ask_peers(set, incarnation.node, &request(false), Some(LENDER_PATIENCE)).await;
+        let mut answer = context.ask_peers(set, incarnation.node, &request(false), Some(LENDER_TIMEOUT)).await;
         if answer.as_ref().is_ok_and(Vec::is_empty) {
             let turn = context.turn_for_large_record().await;
             let asked = context.ask_peers(set, incarnation.node, &request(true), None).await;
@@ -294,8 +294,8 @@ impl Keeper<'_> {
         let host = self.context.host.clone();
         let set = self.set;
         let apply = self.apply.clone();
-        move |record, patience| {
-            host.catch_panic(|| host.fail_point(&set, epoch.0).and_then(|()| apply(record, patience)))
+        move |record, max_cost| {
+            host.catch_panic(|| host.fail_point(&set, epoch.0).and_then(|()| apply(record, max_cost)))
         }
     }
 
@@ -314,7 +314,7 @@ impl Keeper<'_> {
             self.replica.store.room().await;
         }
         let is_long = record.len() >= LONG_RECORD_BYTES;
-        let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
+        let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "the cost had no limit"));
         let began = self.context.host.now();
         let is_late = sealed.0 >= self.next_epoch().0 + LATE || began < *self.replica.hurry_until.lock();
         if is_partition && !is_late && !is_long {

@@ -439,7 +439,7 @@ impl Supervisor {
                 let partition = &Arc::new(Partition::new(id, replica.clone(), digests, staging, incarnation));
                 *self.slot.write() = Slot::Partition(partition.clone());
                 let owned = partition.clone();
-                let apply = Arc::new(move |record: &Bytes, patience| owned.apply(record, patience));
+                let apply = Arc::new(move |record: &Bytes, max_cost| owned.apply(record, max_cost));
                 let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
                 let keeper = Keeper { context, incarnation, set, replica, poison, apply };
                 tokio::select! {

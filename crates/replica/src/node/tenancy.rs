@@ -19,7 +19,7 @@ const IDLE_CHECK_IN: Duration = Duration::from_millis(100);
 /// it is enough to be where the watermark was.
 const CLOSE_BEHIND: Duration = Duration::from_millis(200);
 const LOOKS_FOR_A_WATERMARK: u64 = 5;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `None` until the node knows which it holds.
 pub(crate) type Supervisors = RwLock<Option<BTreeMap<ReplicaSet, Arc<Supervisor>>>>;
@@ -153,7 +153,7 @@ impl<'a> Tenancy<'a> {
         for look in 1.. {
             let mut goal = *coordinator.sealed().borrow();
             if look % LOOKS_FOR_A_WATERMARK == 0 && durable().is_some() {
-                let overviews = coordinator.overviews(PATIENCE / 5).await.into_iter().flatten();
+                let overviews = coordinator.overviews(TIMEOUT / 5).await.into_iter().flatten();
                 let watermark = overviews.map(|overview| overview.progress.watermark).max().unwrap_or(goal);
                 // A member that has just restarted has forgotten its own.
                 goal = watermark.max(Epoch(goal.0.saturating_sub(MAX_EPOCHS_UNDER_WAY)));
@@ -162,7 +162,7 @@ impl<'a> Tenancy<'a> {
             if durable() >= Some(goal) {
                 tracing::info!("{}: has caught up here, and asks to take over", it.set);
                 emit(Event::TakenOver);
-                coordinator.take_over(it, self.joined.incarnation, Instant::now() + PATIENCE).await;
+                coordinator.take_over(it, self.joined.incarnation, Instant::now() + TIMEOUT).await;
             }
         }
     }

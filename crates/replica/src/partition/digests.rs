@@ -31,9 +31,9 @@ const MAX_EPOCHS_HELD_BACK: u64 = 1024;
 const DIGEST_WAIT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
 /// Reads wait so long for a peer's digest. Some peer has it, or their epoch would be above the watermark.
-const READ_PATIENCE: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long two replicas that differ wait for the third. They take turns, so that one of them goes on serving.
-const TIE_PATIENCE: Duration = Duration::from_secs(1);
+const TIE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl DigestReport {
     fn of(&self, epoch: Epoch) -> Option<Digest> {
@@ -137,8 +137,8 @@ impl Digests {
     }
 
     /// Waits until an epoch is confirmed, and gives the first that is not.
-    pub async fn await_confirmed(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, Refusal> {
-        timeout(patience, self.until(|state| state.unconfirmed > epoch)).await.map_err(|_| Refusal::Behind)?;
+    pub async fn await_confirmed(&self, epoch: Epoch, max_wait: Duration) -> Result<Epoch, Refusal> {
+        timeout(max_wait, self.until(|state| state.unconfirmed > epoch)).await.map_err(|_| Refusal::Behind)?;
         let state = self.0.borrow();
         if epoch < state.first_confirmed { Err(Refusal::Collected) } else { Ok(state.unconfirmed) }
     }
@@ -163,7 +163,7 @@ impl Digests {
                 false
             });
             let news = self.until(|state| state.unconfirmed > unconfirmed || state.doubt().is_some());
-            let is_alone = timeout_at(since + READ_PATIENCE, news).await.is_err();
+            let is_alone = timeout_at(since + READ_TIMEOUT, news).await.is_err();
             self.check_undisputed(epoch)?;
             if is_alone {
                 return Ok(());
@@ -211,7 +211,7 @@ impl Digests {
         tokio::select! {
             biased;
             _ = join_all(listeners.collect::<Vec<_>>()) => pending().await,
-            divergence = self.judge(replica, TIE_PATIENCE * (1 + turn)) => divergence,
+            divergence = self.judge(replica, TIE_TIMEOUT * (1 + turn)) => divergence,
         }
     }
 
@@ -244,13 +244,13 @@ impl Digests {
     }
 
     /// Waits for a difference that the third replica does not settle in this one's favour.
-    async fn judge(&self, replica: &Replica, tie_patience: Duration) -> Divergence {
+    async fn judge(&self, replica: &Replica, tie_timeout: Duration) -> Divergence {
         loop {
             self.until(|state| state.doubt().is_some()).await;
             let Some(epoch) = self.0.borrow().doubt() else { continue };
             let is_settled = |state: &State| state.doubt() != Some(epoch);
             let is_alone = |state: &State| state.dissenters(epoch).count() > 1;
-            let _ = timeout(tie_patience, self.until(|state| is_settled(state) || is_alone(state))).await;
+            let _ = timeout(tie_timeout, self.until(|state| is_settled(state) || is_alone(state))).await;
             if is_settled(&self.0.borrow()) {
                 continue;
             }
@@ -263,7 +263,7 @@ impl Digests {
                 return Divergence::Judged(verdict);
             }
             tracing::warn!("a peer has another result for epoch {}, and only the third replica can decide", epoch);
-            sleep(tie_patience).await;
+            sleep(tie_timeout).await;
         }
     }
 }

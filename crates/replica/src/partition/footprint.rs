@@ -30,7 +30,7 @@ const COPIES_OF_FEEDS: u64 = 4;
 const PLENTY: u64 = 1 << 30;
 /// A dry run that costs no more than this does not wait for its turn.
 const BRIEF: u64 = 8_000_000;
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The room that is kept for a slice: on this node's disk, and on those of the groups.
 pub(super) type Room = [WriteClaim; 2];
@@ -76,15 +76,15 @@ impl Footprints {
         }
         let slice = stage.slice.clone();
         let ids = replica.jobs.run(move || indexes_of(&slice)).await.map_err(|_| Refusal::Behind)?;
-        let indexes = context.coordinator.indexes(ids, PATIENCE).await.ok_or(Refusal::Behind)?;
-        let measure_for = async |patience| {
+        let indexes = context.coordinator.indexes(ids, TIMEOUT).await.ok_or(Refusal::Behind)?;
+        let measure_for = async |max_cost| {
             let (owned, indexes, stage) = (replica.clone(), indexes.clone(), stage.clone());
-            let job = move || owned.host.catch_panic(|| measure(&owned, &indexes, &stage, patience));
+            let job = move || owned.host.catch_panic(|| measure(&owned, &indexes, &stage, max_cost));
             replica.jobs.run(job).await.map_err(|_| Refusal::Behind)
         };
         let mut footprint = measure_for(BRIEF).await?;
         if footprint.is_none() {
-            let _turn = timeout(PATIENCE, self.turn.lock()).await.map_err(|_| Refusal::NO_ROOM)?;
+            let _turn = timeout(TIMEOUT, self.turn.lock()).await.map_err(|_| Refusal::NO_ROOM)?;
             footprint = measure_for(u64::MAX).await?;
         }
         let footprint = footprint.ok_or(Refusal::Behind)?;
@@ -98,10 +98,10 @@ fn indexes_of(slice: &[u8]) -> io::Result<BTreeSet<IndexId>> {
     Ok(requests.iter().flat_map(|request| &request.items).map(|item| item.index).collect())
 }
 
-/// As if the slice had an epoch to itself, just now. `None` if that costs more than `patience`. Blocks.
-fn measure(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, patience: u64) -> io::Result<Option<Estimate>> {
+/// As if the slice had an epoch to itself, just now. `None` if that costs more than `max_cost`. Blocks.
+fn measure(replica: &Replica, indexes: &[Arc<Index>], stage: &Stage, max_cost: u64) -> io::Result<Option<Estimate>> {
     let Slice::<ItemRef> { requests } = decode(&stage.slice)?;
-    let mut budget = Budget::new(cost::reserve(1), patience);
+    let mut budget = Budget::new(cost::reserve(1), max_cost);
     let writes = sort_by_index(&requests, |grant| budget.admit(grant));
     let epoch = replica.progress.borrow().applied.next();
     // Only the coordinator knows which indexes a job follows.

@@ -134,15 +134,15 @@ impl Partition {
         sealed.transfer.as_ref().is_some_and(|transfer| transfer.to.place_of(self.id).is_some())
     }
 
-    /// Applies the record of the next epoch. False, with nothing changed, if that would cost more than `patience`.
-    pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
-        self.staging.throttle.keeping_turn(|| self.apply_record(record, patience, None))
+    /// Applies the record of the next epoch. False, with nothing changed, if that would cost more than `max_cost`.
+    pub fn apply(&self, record: &[u8], max_cost: u64) -> io::Result<bool> {
+        self.staging.throttle.keeping_turn(|| self.apply_record(record, max_cost, None))
     }
 
     pub fn apply_record(
         &self,
         record: &[u8],
-        patience: u64,
+        max_cost: u64,
         oversight: Option<&mut dyn Oversight>,
     ) -> io::Result<bool> {
         let began = self.replica.host.now();
@@ -151,11 +151,11 @@ impl Partition {
         self.replica.check_version(head)?;
         let outgoing = sealed.transfer.as_ref().filter(|_| sealed.partitions.place_of(self.id).is_some());
         // Sending older rows is not metered, and may be any amount of work.
-        if outgoing.is_some_and(|transfer| transfer.has_older_rows) && patience < u64::MAX {
+        if outgoing.is_some_and(|transfer| transfer.has_older_rows) && max_cost < u64::MAX {
             return Ok(false);
         }
 
-        if patience < u64::MAX && self.first_unfit_to_flush(head.horizon).is_some() {
+        if max_cost < u64::MAX && self.first_unfit_to_flush(head.horizon).is_some() {
             return Ok(false);
         }
         self.vouch_before_flush(head.horizon)?;
@@ -163,8 +163,8 @@ impl Partition {
         // Work out what the writes do. Nothing changes yet, so it is still possible to give up.
         let batches = self.decode_requests(&sealed, &slices)?;
         let derived = match oversight {
-            Some(oversight) => self.derive(&sealed, &batches, patience, &mut Editor::overseen_by(oversight))?,
-            None => self.derive(&sealed, &batches, patience, &mut self.editor.lock())?,
+            Some(oversight) => self.derive(&sealed, &batches, max_cost, &mut Editor::overseen_by(oversight))?,
+            None => self.derive(&sealed, &batches, max_cost, &mut self.editor.lock())?,
         };
         let Some(Derived { mut changes, feeds, results, items, budget }) = derived else { return Ok(false) };
         let is_spoilt =
@@ -217,16 +217,16 @@ impl Partition {
     }
 
     /// Works out what an epoch's writes do to the store as it was before them. `None` if that would cost more than
-    /// `patience`.
+    /// `max_cost`.
     fn derive<'a>(
         &self,
         sealed: &Sealed,
         batches: &'a [BatchRequests<'a>],
-        patience: u64,
+        max_cost: u64,
         editor: &mut Editor,
     ) -> io::Result<Option<Derived<'a>>> {
         let (host, store, head) = (&self.replica.host, &self.replica.store, &sealed.head);
-        let (mut budget, items) = admit(sealed, batches, patience);
+        let (mut budget, items) = admit(sealed, batches, max_cost);
         let mut changes = Vec::new();
         let mut feeds = Vec::new();
         let mut outcomes = BTreeMap::new();
@@ -548,9 +548,9 @@ impl Partition {
 }
 
 /// Gives each request its share of the epoch's budget, and sorts the writes by index.
-pub(crate) fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], patience: u64) -> (Budget, Writes<'a>) {
+pub(crate) fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], max_cost: u64) -> (Budget, Writes<'a>) {
     let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
-    let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
+    let mut budget = Budget::new(cost::reserve(written_to.len()), max_cost);
     let items = sort_by_index(batches.iter().flat_map(|(_, requests)| requests), |grant| budget.admit(grant));
     (budget, items)
 }

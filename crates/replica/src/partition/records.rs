@@ -18,7 +18,7 @@ use tokio::time::sleep;
 /// The third replica's slice is often still on its way when the epoch arrives.
 const SLICE_WAIT: Duration = Duration::from_millis(5);
 /// The watermark may be waiting, and a peer has the slice in memory.
-const PEER_PATIENCE: Duration = Duration::from_millis(10);
+const PEER_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// One epoch, as a partition logs it.
 #[derive(Serialize, Deserialize)]
@@ -104,7 +104,7 @@ impl SealedEpochs<'_> {
             sleep(SLICE_WAIT).await;
             let request = ReadSlice { partition: *id, batch };
             self.context
-                .ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request, Some(PEER_PATIENCE))
+                .ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request, Some(PEER_TIMEOUT))
                 .await
                 .ok()
         };

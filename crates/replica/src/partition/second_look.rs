@@ -126,7 +126,7 @@ impl Partition {
         let Record { sealed, slices, parcels } = decode::<Record<&[u8]>>(record)?;
         let batches = self.decode_requests(&sealed, &slices)?;
         let derived = self.derive(&sealed, &batches, u64::MAX, &mut Editor::default())?;
-        let mut changes = derived.expect("patience was unlimited").changes;
+        let mut changes = derived.expect("the cost had no limit").changes;
         changes.extend(transfer::unpack(&parcels)?);
         Ok(hashes_of(&changes))
     }

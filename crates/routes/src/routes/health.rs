@@ -57,7 +57,7 @@ impl Routes {
                     Ok(Err(Refusal::Behind)) | Err(_) => _ = waiting.remove(place),
                     Ok(_) => return note(true),
                 },
-                () = self.lose_patience(&roster, &waiting, self.patience(), 1) => {
+                () = self.wait_to_hedge(&roster, &waiting, self.hedge_delay(), 1) => {
                     note(waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node))));
                 }
             }

@@ -46,7 +46,7 @@ impl Routes {
                 Ok((StepReply { answer, mut timing, work }, by)) => {
                     let now = Instant::now();
                     let in_transit = (now - by.asked).saturating_sub(timing.total());
-                    self.patience.observe(in_transit);
+                    self.hedge_delay.observe(in_transit);
                     // On a shared machine, a line is as long at any other node a moment later.
                     let in_line = if self.host.has_own_cores() { timing.line_for_a_turn() } else { Duration::ZERO };
                     self.note_delay(set, by.node, in_transit + timing.of(Phase::Epoch) + in_line, now);

@@ -4,7 +4,7 @@
 //! slowest few are sent again, as in "The Tail at Scale" (Dean and Barroso, 2013), and credits keep that to a tenth of all
 //! calls however slow they get. A step that is only much work is not late, as its [`Pulse`] shows.
 
-use crate::tuning::hedging::{MAX_PATIENCE, MIN_STRAGGLING, STRAGGLER_COST};
+use crate::tuning::hedging::{MAX_HEDGE_DELAY, MIN_STRAGGLING, STRAGGLER_COST};
 use epochal_platform::rpc::Pulse;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -29,7 +29,7 @@ struct State {
 impl Stragglers {
     /// The bar settles where one call in so many is late.
     pub fn one_in(one_in: u32) -> Stragglers {
-        Stragglers { one_in, state: Mutex::new(State { bar: MAX_PATIENCE / 4, credits: 0 }) }
+        Stragglers { one_in, state: Mutex::new(State { bar: MAX_HEDGE_DELAY / 4, credits: 0 }) }
     }
 
     /// Returns once a call that was sent at this time is late.
@@ -53,7 +53,7 @@ impl Stragglers {
     pub fn observe(&self, was_late: bool) {
         let State { bar, credits } = &mut *self.state.lock();
         let moved = if was_late { *bar + *bar * (self.one_in - 1) / STEP } else { *bar - *bar / STEP };
-        *bar = moved.clamp(MIN_STRAGGLING, MAX_PATIENCE);
+        *bar = moved.clamp(MIN_STRAGGLING, MAX_HEDGE_DELAY);
         *credits = MAX_CREDITS.min(*credits + 1);
     }
 

@@ -32,7 +32,7 @@ const MAX_CACHED_TERMS: usize = 1 << 17;
 
 /// What a term's mentions come to.
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct TermTotals {
     /// The place of the first of them.
     first: u32,
     /// How many there are, and later where the next goes.
@@ -50,7 +50,7 @@ impl Mentions {
             put_varint(out, (*place).into());
             count += std::mem::replace(place, count);
         }
-        let mut tallies = vec![Tally::default(); firsts.len()];
+        let mut tallies = vec![TermTotals::default(); firsts.len()];
         let mut terms = vec![0; earlier.len()];
         for (first, stripe) in firsts {
             let place = &mut places[stripe as usize % STRIPES];
@@ -121,7 +121,7 @@ impl Mentions {
 
     /// Adds each mention to its term's tally. Leaves the terms and numbers of the postings in front, and counts those.
     #[inline(never)]
-    fn tally(&self, tallies: &mut [Tally], terms: &mut [u32], numbers: &mut [u32]) -> usize {
+    fn tally(&self, tallies: &mut [TermTotals], terms: &mut [u32], numbers: &mut [u32]) -> usize {
         let mut postings = 0;
         for (place, &numbered) in self.order.iter().enumerate() {
             let (term, Mention { frequency, delta, .. }) = (terms[place], self.mention(numbered));
@@ -135,7 +135,7 @@ impl Mentions {
     }
 
     /// Appends the headers and the text, and tells each tally where its postings begin.
-    fn put_terms(&self, out: &mut Vec<u8>, escapes: &mut Vec<u8>, tallies: &mut [Tally], are_first: &mut [bool]) {
+    fn put_terms(&self, out: &mut Vec<u8>, escapes: &mut Vec<u8>, tallies: &mut [TermTotals], are_first: &mut [bool]) {
         let start = out.len();
         out.resize(start + tallies.len(), 0);
         let mut text = vec![0; tallies.len() * Head::BYTES + PADDING];

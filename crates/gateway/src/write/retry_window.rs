@@ -27,18 +27,18 @@ pub(crate) fn too_late() -> Error {
 #[derive(Clone)]
 pub(crate) struct Keyed {
     pub key: IdempotencyKey,
-    pub patience: Arc<Patience>,
+    pub window: Arc<RetryWindow>,
 }
 
 impl Keyed {
     pub fn begin(gateway: &Gateway, key: IdempotencyKey, timeout: Duration) -> Keyed {
-        let patience = Patience::begin(gateway, key, timeout);
-        Keyed { key: patience.key, patience }
+        let window = RetryWindow::begin(gateway, key, timeout);
+        Keyed { key: window.key, window }
     }
 }
 
 /// A request's key, and for how long it may be proposed.
-pub(crate) struct Patience {
+pub(crate) struct RetryWindow {
     pub key: IdempotencyKey,
     /// By the host's clock, which runs no slower than log time.
     arrived: Duration,
@@ -47,10 +47,10 @@ pub(crate) struct Patience {
     _looking_up: Option<Task>,
 }
 
-impl Patience {
-    pub fn begin(Gateway(gateway, arrived, ..): &Gateway, key: IdempotencyKey, timeout: Duration) -> Arc<Patience> {
+impl RetryWindow {
+    pub fn begin(Gateway(gateway, arrived, ..): &Gateway, key: IdempotencyKey, timeout: Duration) -> Arc<RetryWindow> {
         if matches!(key.life.0, KeyLife::OfStep { .. }) {
-            return Patience::endless(key);
+            return RetryWindow::endless(key);
         }
         // Log time is read first: it cannot have gained more since the arrival than the clock then has.
         let time = gateway.watermarks.last_time();
@@ -59,17 +59,17 @@ impl Patience {
         let age = now.saturating_sub(arrived);
         let until = Arc::new(Mutex::new(LogTime((time + SOON).0.saturating_sub(age.as_millis() as u64))));
         let look_up = || {
-            let patience = Patience { key, arrived, until: until.clone(), _looking_up: None };
-            gateway.host.spawn(patience.look_up(gateway.clone(), LOOK_UP_AFTER.saturating_sub(age)))
+            let window = RetryWindow { key, arrived, until: until.clone(), _looking_up: None };
+            gateway.host.spawn(window.look_up(gateway.clone(), LOOK_UP_AFTER.saturating_sub(age)))
         };
         let _looking_up = (age.saturating_add(timeout) > SOON).then(look_up);
-        Arc::new(Patience { key, arrived, until, _looking_up })
+        Arc::new(RetryWindow { key, arrived, until, _looking_up })
     }
 
     /// For what follows a bookmark. The coordinator refuses that by itself once the bookmark is gone.
-    pub fn endless(key: IdempotencyKey) -> Arc<Patience> {
+    pub fn endless(key: IdempotencyKey) -> Arc<RetryWindow> {
         let until = Arc::new(Mutex::new(LogTime(u64::MAX)));
-        Arc::new(Patience { key, arrived: Duration::ZERO, until, _looking_up: None })
+        Arc::new(RetryWindow { key, arrived: Duration::ZERO, until, _looking_up: None })
     }
 
     /// Whether a proposal may be made at this log time, which the gateway has already heard of.

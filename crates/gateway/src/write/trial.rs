@@ -29,7 +29,7 @@ const PRICING_COSTS: [u64; 6] = [
 const SAFE_COST: u64 = MAX_DOCUMENT_COST / 16;
 
 /// An outer error of its methods is the whole request's.
-pub(super) struct Turn<'a, 'b> {
+pub(super) struct Trial<'a, 'b> {
     pub write: &'a Write,
     pub position: u32,
     pub index: &'a Index,
@@ -66,7 +66,7 @@ enum Foreseen {
     TooCostly,
 }
 
-impl<'a, 'b> Turn<'a, 'b> {
+impl<'a, 'b> Trial<'a, 'b> {
     /// Maps what the write stores, and gives the version that it makes. It meets the one that an `earlier` write of its
     /// request has made, or else the one that was `found`.
     pub fn take(
@@ -208,7 +208,7 @@ impl<'a, 'b> Turn<'a, 'b> {
     /// Prices the write under a mapping, given the version that it meets and the source that it comes to. In a first try, that
     /// gives `None` for an outgrown document, or if the request lacks the memory.
     fn pricer(&self) -> impl Fn(&Schema, Option<&Document>, Option<&[u8]>) -> Option<Forecast> + use<'a, 'b> {
-        let Turn { write, index, scratch, deadline, grant, max_pricing, .. } = *self;
+        let Trial { write, index, scratch, deadline, grant, max_pricing, .. } = *self;
         move |schema, old, source| {
             let price = |grant: Grant| {
                 let work = work_to_run(grant.allowance);

@@ -8,7 +8,7 @@ use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
 
 /// For how long a client may read nothing.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// Each byte that it reads gives so much of that back, so a trickle cannot keep an answer for ever either.
 const TIME_FOR_A_BYTE: Duration = Duration::from_micros(100);
 
@@ -21,32 +21,32 @@ pub fn limit_unsent(socket: &impl AsFd) -> io::Result<()> {
 }
 
 /// Writes to a client, and fails once that has fallen too far behind.
-pub struct Impatient<W> {
+pub struct WriteTimeout<W> {
     writer: W,
     /// Set from the first write that has to wait until the next flush.
     due: Option<Pin<Box<Sleep>>>,
 }
 
-impl<W> Impatient<W> {
-    pub fn around(writer: W) -> Impatient<W> {
-        Impatient { writer, due: None }
+impl<W> WriteTimeout<W> {
+    pub fn around(writer: W) -> WriteTimeout<W> {
+        WriteTimeout { writer, due: None }
     }
 
     fn time(&mut self, cx: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if written.is_pending() {
-            ready!(self.due.get_or_insert_with(|| Box::pin(sleep(PATIENCE))).as_mut().poll(cx));
+            ready!(self.due.get_or_insert_with(|| Box::pin(sleep(TIMEOUT))).as_mut().poll(cx));
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the client does not read its answer")));
         }
         if let (Some(due), Poll::Ready(Ok(bytes))) = (&mut self.due, &written) {
             let (now, earned) = (Instant::now(), TIME_FOR_A_BYTE * u32::try_from(*bytes).unwrap_or(u32::MAX));
-            let later = (due.deadline().max(now) + earned).min(now + PATIENCE);
+            let later = (due.deadline().max(now) + earned).min(now + TIMEOUT);
             due.as_mut().reset(later);
         }
         written
     }
 }
 
-impl<W: AsyncWrite + Unpin> AsyncWrite for Impatient<W> {
+impl<W: AsyncWrite + Unpin> AsyncWrite for WriteTimeout<W> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.writer).poll_write(cx, bytes);
         self.time(cx, written)
@@ -81,7 +81,7 @@ fn a_slow_reader_gets_its_answer_and_one_that_all_but_stands_still_does_not() {
                 sleep(Duration::from_secs(1)).await;
             }
         });
-        Impatient::around(writer).write_all(&vec![0; 4 << 20]).await.is_ok()
+        WriteTimeout::around(writer).write_all(&vec![0; 4 << 20]).await.is_ok()
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     assert_eq!([0, 100, 20_000].map(|pace| runtime.block_on(is_sent(pace))), [false, false, true]);
