@@ -10,7 +10,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
 use epochal_dsl::source_filter;
-use epochal_gateway::{Read, Reader};
+use epochal_gateway::{Read, Reader, Visible};
 use epochal_model::{Document, Error, ErrorKind, Index, SourceFilter};
 use epochal_platform::in_proportion_to;
 use serde_json::Value as Json;
@@ -72,9 +72,9 @@ impl Lookup {
         }
         let mut fields = Vec::new();
         if let Some(names) = stored_fields.as_ref().filter(|_| index.schema.iter().any(|(_, field)| field.stored)) {
-            for whole in reader.get_as_shown(&index, &self.ids, &SourceFilter::All).await? {
-                let source = whole.and_then(|whole| whole.source).unwrap_or_default();
-                fields.push(stored_values(&index, &source, names, meter)?);
+            for whole in reader.get(&index, &self.ids, &SourceFilter::All).await? {
+                let visible = whole.map(|whole| reader.visible(&index, &whole)).transpose()?;
+                fields.push(stored_values(&index, visible.as_ref().map_or(&[], Visible::indexed), names, meter)?);
             }
         }
         documents.iter_mut().flatten().for_each(|document| epochal_source::hide_source(&index.schema, document));
@@ -90,7 +90,7 @@ impl Lookup {
 }
 
 /// Empty if there are none.
-fn stored_values(index: &Index, source: &[u8], names: &[String], meter: Meter) -> Result<Vec<u8>> {
+pub fn stored_values(index: &Index, source: &[u8], names: &[String], meter: Meter) -> Result<Vec<u8>> {
     let mut out = Vec::new();
     let tree = meter.account.part();
     let views =

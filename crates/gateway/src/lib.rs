@@ -39,6 +39,7 @@ pub use epochal_search::{
 };
 pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};
+pub use read::visible::Visible;
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
 pub use repositories::Present;

@@ -3,7 +3,7 @@ use crate::{Corpus, analyzer_in, count_in, each_word, number_in};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::minimum_should_match;
-use epochal_gateway::Frequency;
+use epochal_gateway::{Frequency, Visible};
 use epochal_model::{Bool, Field, FieldId, FieldKind, Index, Pattern, Query, Schema, SourceFilter};
 use epochal_source::Analyzer;
 use serde_json::Value as Json;
@@ -151,7 +151,7 @@ impl<'a> Likeness<'a> {
             // As in OpenSearch, [fields] does not narrow a document that is spelt out.
             let fields = if given.is_some() { &fields_with_words(&index.schema) } else { &self.fields };
             let source = match given {
-                Some(document) => document.to_string().into_bytes().into(),
+                Some(document) => Visible::whole(document.to_string().into()),
                 None => {
                     let id = json::string("_id", item.require("_id")?)?;
                     let found = reader
@@ -163,22 +163,28 @@ impl<'a> Likeness<'a> {
                         )
                         .await?;
                     sample.ids.insert(id);
-                    found.unwrap_or_else(|| "{}".into())
+                    found.unwrap_or_else(|| Visible::whole("{}".into()))
                 }
             };
             item.finish()?;
             let names = BTreeMap::from_iter(fields.iter().map(|&id| (&index.schema.field(id).name, id)));
-            let is_wanted =
-                Vec::from_iter(other.schema.fields.iter().map(|it| has_words(it) && names.contains_key(&it.name)));
-            let scratch = meter.account.part();
-            meter.on(&scratch).spend(20 * source.len() * other.schema.max_views_of_a_value(&is_wanted))?;
-            let values = meter
-                .in_turn(20 * source.len(), || epochal_source::field_values(&other.schema, &source, &is_wanted))?;
-            for (theirs, field) in other.schema.iter().filter(|(_, field)| values.get(&field.name).is_some()) {
-                let analyzer = (field.kind == FieldKind::Text).then(|| Analyzer::of_documents(&other.schema, field));
-                let words = sample.of_fields.entry(names[&field.name]).or_default();
-                for text in values[&field.name].as_array().into_iter().flatten().filter_map(Json::as_str) {
-                    self.add(other, theirs, analyzer, text, words)?;
+            for (is_stored, source) in [(false, source.source()), (true, source.indexed())] {
+                let is_wanted = |it: &Field| it.stored == is_stored && has_words(it) && names.contains_key(&it.name);
+                let is_wanted = Vec::from_iter(other.schema.fields.iter().map(is_wanted));
+                if !is_wanted.contains(&true) {
+                    continue;
+                }
+                let scratch = meter.account.part();
+                meter.on(&scratch).spend(20 * source.len() * other.schema.max_views_of_a_value(&is_wanted))?;
+                let values = meter
+                    .in_turn(20 * source.len(), || epochal_source::field_values(&other.schema, source, &is_wanted))?;
+                for (theirs, field) in other.schema.iter().filter(|(_, field)| values.get(&field.name).is_some()) {
+                    let analyzer =
+                        (field.kind == FieldKind::Text).then(|| Analyzer::of_documents(&other.schema, field));
+                    let words = sample.of_fields.entry(names[&field.name]).or_default();
+                    for text in values[&field.name].as_array().into_iter().flatten().filter_map(Json::as_str) {
+                        self.add(other, theirs, analyzer, text, words)?;
+                    }
                 }
             }
         }

@@ -24,16 +24,16 @@ pub async fn of_hits(
 ) -> Result<Vec<Vec<u8>>> {
     let meter = meter_of(searcher.reader);
     let mut extras = vec![Vec::new(); documents.len()];
-    let fields = body.fields.resolve(&searcher.index.schema, None, meter)?;
+    let fields = body.fields.resolve(searcher.index, None, meter)?;
     let must_fetch = body.source != SourceFilter::All
         && (fields.is_some() || body.fields.scripts.is_some() || !inner_hits.is_empty());
     let fetched = if must_fetch { fetch(searcher, found, &SourceFilter::All).await? } else { Vec::new() };
     let whole_documents = if must_fetch { &fetched } else { documents };
-    let visible = &*searcher.reader.as_shown(searcher.index, whole_documents)?;
+    let visible = &searcher.reader.all_visible(searcher.index, whole_documents)?;
     let mut shown = vec![None; documents.len()];
     if let Some(fields) = fields {
-        for (shown, whole) in shown.iter_mut().zip(visible) {
-            *shown = fields.of(whole.source.as_deref().unwrap_or_default(), meter)?;
+        for (shown, visible) in shown.iter_mut().zip(visible) {
+            *shown = fields.of(visible, meter)?;
             tokio::task::consume_budget().await;
         }
     }

@@ -1,12 +1,14 @@
-//! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All come from its source.
+//! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All are made from its JSON.
 
 use crate::get::STORED_FIELD_EXPANSION;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::query::flat;
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Precision, Schema};
+use epochal_gateway::Visible;
+use epochal_model::{Field, FieldId, FieldKind, Index, NestedId, Pattern, Precision, Schema, SourceFilter};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Notation, flat_objects, flat_term, flat_values, key_as_string};
 use serde_json::{Map, Value as Json};
@@ -16,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_PATTERNS: usize = 1024;
 
 /// Which key of a search asked for a field. As in OpenSearch, each mention in `docvalue_fields` shows its values once
-/// more, and one in `fields` takes the place of all others.
+/// more, and one in `fields` takes the place of all others if `_source` has the field.
 #[derive(Clone, Copy, PartialEq)]
 enum Manner {
     Stored,
@@ -92,11 +94,22 @@ impl Wishes {
     /// `None` if no field of this mapping is asked for.
     pub fn resolve<'a>(
         &self,
-        schema: &'a Schema,
+        Index { name: index, schema, .. }: &'a Index,
         within: Option<NestedId>,
         meter: Meter,
     ) -> Result<Option<Fields<'a>>> {
-        let mut views = vec![Vec::new(); schema.fields.len()];
+        if schema.options.0.source == SourceFilter::Nothing
+            && self.all.iter().any(|wish| wish.manner == Manner::Mapped)
+            && meter.cluster_version >= ClusterVersion::V10
+        {
+            let reason = format!(
+                "Unable to retrieve the requested [fields] since _source is disabled in the mappings for index [{index}]; \
+                 ask for [docvalue_fields] or [stored_fields]"
+            );
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        let mut indexed = vec![Vec::new(); schema.fields.len()];
+        let mut mapped = indexed.clone();
         let (mut keys, mut objects) = (BTreeMap::new(), BTreeSet::new());
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
@@ -105,10 +118,13 @@ impl Wishes {
                 && (shows_flat || *manner == Manner::DocValues && schema.nested_around(&owner.name) == within)
             {
                 date_format(owner, format.as_deref())?;
-                keys.insert(name.clone(), (id, flat_term(&name[owner.name.len()..], ""), *manner));
+                let key = keys.entry(name.clone()).or_insert((id, flat_term(&name[owner.name.len()..], ""), Vec::new()));
+                key.2.retain(|known| known != manner);
+                key.2.insert(0, *manner);
             }
             let pattern = Pattern::new(name);
-            for (field, views) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
+            let views = if *manner == Manner::Mapped { &mut mapped } else { &mut indexed };
+            for (field, views) in schema.fields.iter().zip(views).filter(|(field, _)| pattern.fits(&field.name)) {
                 match manner {
                     Manner::Stored | Manner::DocValues if schema.nested_around(&field.name) != within => continue,
                     Manner::Stored if !field.stored => continue,
@@ -131,8 +147,8 @@ impl Wishes {
                 views.push(View { manner: *manner, date_format });
             }
         }
-        let is_idle = keys.is_empty() && objects.is_empty() && views.iter().all(Vec::is_empty);
-        Ok((!is_idle).then_some(Fields { schema, views, keys, objects }))
+        let is_idle = keys.is_empty() && objects.is_empty() && indexed.iter().chain(&mapped).all(Vec::is_empty);
+        Ok((!is_idle).then_some(Fields { schema, indexed, mapped, keys, objects }))
     }
 }
 
@@ -155,48 +171,67 @@ struct View {
 /// What a search asks for of one mapping.
 pub struct Fields<'a> {
     schema: &'a Schema,
-    /// By field.
-    views: Vec<Vec<View>>,
-    /// The names inside a `flat_object`, each with its field and what its keywords begin with.
-    keys: BTreeMap<String, (FieldId, String, Manner)>,
+    /// By field, those of its stored values and doc values.
+    indexed: Vec<Vec<View>>,
+    /// By field, that of its values in `_source`.
+    mapped: Vec<Vec<View>>,
+    /// The names inside a `flat_object`, each with its field and what its keywords begin with. The first manner that finds
+    /// any is the one to show them.
+    keys: BTreeMap<String, (FieldId, String, Vec<Manner>)>,
     /// The paths of those that are shown whole.
     objects: BTreeSet<&'a str>,
 }
 
 impl Fields<'_> {
     /// The JSON of a hit's `fields`, or `None` if it has none of them.
-    pub fn of(&self, source: &[u8], meter: Meter) -> Result<Option<String>> {
-        let is_wanted = Vec::from_iter(self.views.iter().map(|views| !views.is_empty()));
-        let copies = self.schema.max_views_of_a_value(&is_wanted) * self.views.iter().map(Vec::len).fold(1, usize::max);
+    pub fn of(&self, document: &Visible, meter: Meter) -> Result<Option<String>> {
+        let has_views = |views: &[Vec<View>]| Vec::from_iter(views.iter().map(|views| !views.is_empty()));
+        let (of_mapped, of_indexed) = (has_views(&self.mapped), has_views(&self.indexed));
+        let copies = |is_wanted: &[bool]| match is_wanted.contains(&true) {
+            true => self.schema.max_views_of_a_value(is_wanted),
+            false => 0,
+        };
+        let copies = copies(&of_mapped) + copies(&of_indexed) * self.indexed.iter().map(Vec::len).fold(1, usize::max);
         let tree = meter.account.part();
-        meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * copies)?;
+        meter.on(&tree).spend(document.indexed().len() * STORED_FIELD_EXPANSION * copies.max(1))?;
         let text = in_proportion_to(tree.charged() / 8, || {
-            let mut found = epochal_source::field_values(self.schema, source, &is_wanted);
+            let find = |source, is_wanted: &[bool]| match is_wanted.contains(&true) {
+                true => epochal_source::field_values(self.schema, source, is_wanted),
+                false => Json::Null,
+            };
+            let mut found = [
+                (find(document.source(), &of_mapped), &self.mapped),
+                (find(document.indexed(), &of_indexed), &self.indexed),
+            ];
             let mut shown = Map::new();
-            for (field, views) in self.schema.fields.iter().zip(&self.views).filter(|(_, views)| !views.is_empty()) {
-                let Some(Json::Array(values)) = found.get_mut(&field.name) else { continue };
-                self.normalize(field, values, meter)?;
-                if !values.is_empty() {
-                    let copies = std::iter::repeat_n(std::mem::take(values), views.len());
-                    let arranged = views.iter().zip(copies).flat_map(|(view, values)| view.arrange(field, values));
-                    shown.insert(field.name.clone(), arranged.collect());
+            for (place, field) in self.schema.fields.iter().enumerate() {
+                for (found, views) in found.iter_mut().filter(|(_, views)| !views[place].is_empty()) {
+                    let Some(Json::Array(values)) = found.get_mut(&field.name) else { continue };
+                    self.normalize(field, values, meter)?;
+                    if !values.is_empty() {
+                        let copies = std::iter::repeat_n(std::mem::take(values), views[place].len());
+                        let arrange = |(view, values): (&View, _)| view.arrange(field, values);
+                        shown.insert(field.name.clone(), views[place].iter().zip(copies).flat_map(arrange).collect());
+                        break;
+                    }
                 }
             }
-            for (name, (field, start, manner)) in &self.keys {
+            for (name, (field, start, manners)) in &self.keys {
                 meter.check_time()?;
-                let mut values = flat_values(self.schema, source, *field, start);
-                if *manner == Manner::DocValues {
-                    values.sort_unstable();
-                    values.dedup();
-                }
-                if !values.is_empty() {
+                let values_as = |&manner: &Manner| {
+                    if manner == Manner::Mapped {
+                        return flat_values(self.schema, document.source(), *field, start);
+                    }
+                    Vec::from_iter(BTreeSet::from_iter(flat_values(self.schema, document.indexed(), *field, start)))
+                };
+                if let Some(values) = manners.iter().map(values_as).find(|values| !values.is_empty()) {
                     shown.insert(name.clone(), values.into_iter().collect());
                 }
             }
             let mut members = Vec::from_iter(shown.into_iter().map(|(name, it)| format!("{}:{it}", Json::from(name))));
             for &path in &self.objects {
                 meter.check_time()?;
-                let objects = flat_objects(source, path);
+                let objects = flat_objects(document.source(), path);
                 members.extend((!objects.is_empty()).then(|| format!("{}:[{}]", Json::from(path), objects.join(","))));
             }
             Ok::<_, Failure>((!members.is_empty()).then(|| format!("{{{}}}", members.join(","))))

@@ -13,7 +13,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
-use epochal_gateway::{matches_object, rank_objects};
+use epochal_gateway::{Visible, matches_object, rank_objects};
 use epochal_model::{Document, Nested, NestedId, Query, Reduction, Schema, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested};
@@ -147,7 +147,7 @@ impl<'a> List<'a> {
             named,
             projection: Projection::new(&body.source),
             highlighter: highlighter.transpose()?,
-            fields: body.fields.resolve(schema, body.within, meter)?,
+            fields: body.fields.resolve(searcher.index, body.within, meter)?,
             deeper: prepare(searcher, &asked.deeper).await?,
         })
     }
@@ -203,18 +203,20 @@ impl Listing<'_> {
         let mut opening = Vec::new();
         emit!(&mut opening, "{", Quoted(self.searcher.index.schema.nested_path(list.nested.path)), ":");
         let mut documents = Vec::new();
+        let mut visible = Vec::new();
         let mut extras = Vec::new();
         for &object in &page {
             let own = self.source[self.locations[object.number].span.clone()].trim_ascii();
             meter.spend(3 * (opening.len() + own.len()) + self.document.id.len())?;
             let source = Bytes::from([&opening, own, b"}"].concat());
-            let whole = [Document { source: Some(source), ..self.document.clone() }];
-            let document = reader.as_shown(self.searcher.index, &whole)?[0].clone();
-            extras.push(self.extras(list, object, document.source.as_deref().unwrap_or_default(), own.len()).await?);
+            let document = Document { source: Some(source), ..self.document.clone() };
+            let of_object = reader.visible(self.searcher.index, &document)?;
+            extras.push(self.extras(list, object, &of_object, own.len()).await?);
+            visible.push(of_object);
             documents.push(document);
         }
         let highlights = match &list.highlighter {
-            Some(highlighter) => highlighter.apply_to_all(reader, &documents).await?,
+            Some(highlighter) => highlighter.apply_to_all(reader, &visible).await?,
             None => Vec::new(),
         };
         for document in &mut documents {
@@ -242,12 +244,12 @@ impl Listing<'_> {
         Ok(answer)
     }
 
-    /// `source` is what may be shown of an object that has so many `bytes` in all.
-    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, source: &[u8], bytes: usize) -> Result<Vec<u8>> {
+    /// The object has so many `bytes` in all.
+    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, visible: &Visible, bytes: usize) -> Result<Vec<u8>> {
         let meter = meter_of(self.searcher.reader);
         let mut out = Vec::new();
         self.write_identity(object.number, &mut out);
-        if let Some(fields) = list.fields.as_ref().map(|fields| fields.of(source, meter)).transpose()?.flatten() {
+        if let Some(fields) = list.fields.as_ref().map(|fields| fields.of(visible, meter)).transpose()?.flatten() {
             emit!(&mut out, r#","fields":"#, fields.as_str());
         }
         let mut matched = BTreeSet::new();

@@ -1,6 +1,7 @@
 //! Answers the [lookups](epochal_dsl::lookups) of a search, at its epoch.
 use crate::manage::indexes;
 use crate::request::meter_of;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::lookups::{LookedUp, Lookup, Lookups};
@@ -40,20 +41,29 @@ pub fn is_named(reader: &Reader, index: &Index, patterns: &[String]) -> Result<b
 
 async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
     let mut string = |key| json::string(key, options.require(key)?);
-    let (index, id, path) = (string("index")?, string("id")?, string("path")?);
+    let (name, id, path) = (string("index")?, string("id")?, string("path")?);
     options.drop_default("routing", Json::Null);
     let routing = options.read("routing", json::string)?;
-    options.read("store", json::flag)?;
+    let is_stored = options.read("store", json::flag)?.unwrap_or(false);
     options.finish()?;
     if path.len() > 1024 || path.contains('*') {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
-    let filter = SourceFilter::Paths { includes: vec![path.clone()], excludes: Vec::new() };
-    let found =
-        reader.look_up_source((&index, &*indexes::find(reader, &index)?), &id, routing.as_deref(), &filter).await?;
-    let Some(source) = found else { return Ok(Vec::new()) };
+    let index = (name.as_str(), &*indexes::find(reader, &name)?);
+    let is_stored = is_stored && reader.cluster_version() >= ClusterVersion::V10;
+    let stored = index.1.schema.find(&path).filter(|(_, field)| is_stored && field.stored).map(|(_, field)| field);
+    let includes = stored.map_or_else(|| vec![path.clone()], |field| index.1.schema.paths_into(field));
+    let filter = SourceFilter::Paths { includes, excludes: Vec::new() };
+    let Some(found) = reader.look_up_source(index, &id, routing.as_deref(), &filter).await? else {
+        return Ok(Vec::new());
+    };
+    if stored.is_some() {
+        let text = crate::get::stored_values(index.1, found.indexed(), std::slice::from_ref(&path), meter_of(reader))?;
+        let mut fields = if text.is_empty() { Json::Null } else { json::parse_search(&text, meter_of(reader))? };
+        return Ok(fields.get_mut(&path).map(Json::take).map(json::one_or_many).unwrap_or_default());
+    }
     // Each value is kept with what is left of the path.
-    let (mut open, mut values) = (vec![(json::parse_search(&source, meter_of(reader))?, &path[..])], Vec::new());
+    let (mut open, mut values) = (vec![(json::parse_search(found.source(), meter_of(reader))?, &path[..])], Vec::new());
     while let Some((value, rest)) = open.pop() {
         let after = |key: &str| if key == rest { Some("") } else { rest.strip_prefix(key)?.strip_prefix('.') };
         match value {

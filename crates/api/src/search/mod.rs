@@ -445,11 +445,11 @@ async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> R
     let highlights = match highlighter {
         None => Vec::new(),
         Some(highlighter) if body.source == SourceFilter::All => {
-            Box::pin(highlighter.apply_to_all(reader, &reader.as_shown(&index, &documents)?)).await?
+            Box::pin(highlighter.apply_to_all(reader, &reader.all_visible(&index, &documents)?)).await?
         }
         Some(highlighter) => {
             let texts = fetch(&searcher, &found, &highlighter.source()).await?;
-            Box::pin(highlighter.apply_to_all(reader, &reader.as_shown(&index, &texts)?)).await?
+            Box::pin(highlighter.apply_to_all(reader, &reader.all_visible(&index, &texts)?)).await?
         }
     };
     let mut extras = match parts.named.is_empty() && parts.inner_hits.is_empty() && body.fields.is_empty() {

@@ -7,6 +7,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_dsl::sort::{BEST_FIRST, NEWEST_FIRST};
+use epochal_gateway::Visible;
 use epochal_model::{
     ColumnId, Document, Error, ErrorKind, FieldId, Found, Hit, Schema, Search, SearchScript, SortBy, SortKey,
     SourceFilter, Value, number,
@@ -63,8 +64,12 @@ struct Reading {
     analysis: Analysis,
 }
 
-/// A document as its client may see it, and the doc values of the whole of it.
-struct Fetched<'a>(&'a Document, &'a Analysis);
+/// A document's id, what its client may see of its source, and the doc values of the whole of it.
+struct Fetched<'a> {
+    id: &'a str,
+    visible: &'a Visible,
+    analysis: &'a Analysis,
+}
 
 impl Reading {
     fn new(script: Arc<SearchScript>, schema: &Schema, meter: Meter) -> std::result::Result<Reading, Error> {
@@ -78,7 +83,7 @@ impl Reading {
     /// The inner error is the script's own.
     fn run<T>(
         &mut self,
-        (document, visible): (&Document, &Document),
+        (document, visible): (&Document, &Visible),
         meter: Meter,
         run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
     ) -> Result<std::result::Result<T, Error>> {
@@ -87,13 +92,14 @@ impl Reading {
             meter
                 .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
         }
-        run_once(&mut self.runner, document.bytes(), meter, |it| run(it, &mut Fetched(visible, &self.analysis)))
+        let mut fetched = Fetched { id: &document.id, visible, analysis: &self.analysis };
+        run_once(&mut self.runner, document.bytes(), meter, |runner| run(runner, &mut fetched))
     }
 }
 
 impl Fetched<'_> {
     fn cells(&self, column: ColumnId) -> impl Iterator<Item = Covered<'_>> {
-        self.1.covered().filter(move |(own, _)| *own == column).map(|(_, cell)| cell)
+        self.analysis.covered().filter(move |(own, _)| *own == column).map(|(_, cell)| cell)
     }
 }
 
@@ -115,7 +121,7 @@ impl DocValues for Fetched<'_> {
     }
 
     fn stored(&self) -> Option<(&str, &[u8])> {
-        Some((&self.0.id, self.0.source.as_deref().unwrap_or(b"{}")))
+        Some((self.id, Some(self.visible.source()).filter(|it| !it.is_empty()).unwrap_or(b"{}")))
     }
 }
 
@@ -123,7 +129,7 @@ impl DocValues for Fetched<'_> {
 pub async fn add_fields(
     fields: Json,
     searcher: &Searcher<'_>,
-    (documents, visible): (&[Document], &[Document]),
+    (documents, visible): (&[Document], &[Visible]),
     shown: &mut [Option<String>],
 ) -> Result<()> {
     let (schema, meter) = (&searcher.index.schema, meter_of(searcher.reader));
@@ -199,8 +205,8 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
         }
         for hits in page.chunks(DOCUMENTS_AT_ONCE) {
             let documents = searcher.reader.fetch(searcher.index, hits, &filter).await?;
-            let visible = searcher.reader.as_shown(searcher.index, &documents)?;
-            let complete = |(hit, document): (&Hit, (&Document, &Document))| {
+            let visible = searcher.reader.all_visible(searcher.index, &documents)?;
+            let complete = |(hit, document): (&Hit, (&Document, &Visible))| {
                 let score = if let (true, Some(Some(Value::Number(it)))) = (reads_score, hit.sort.last()) {
                     number::to_f64(*it)
                 } else {
@@ -222,7 +228,7 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
             };
             let work = || {
                 hits.iter()
-                    .zip(documents.iter().zip(&*visible))
+                    .zip(documents.iter().zip(&visible))
                     .map(complete)
                     .collect::<std::result::Result<Vec<_>, Error>>()
             };

@@ -59,3 +59,42 @@ fn the_retry_of_an_update_shows_the_same_after_its_index_has_gone_or_been_made_a
     client.put("/shop", json!({"mappings": {"_source": {"excludes": ["price"]}}})).ok();
     assert_eq!(shown(), json!({"price": 6}));
 }
+
+#[test]
+fn only_doc_values_and_stored_fields_show_what_is_left_out() {
+    let server = Server::start();
+    let client = server.client();
+    let properties = json!({
+        "note": {"type": "text"}, "kept": {"type": "text", "store": true}, "cost": {"type": "integer"},
+        "likes": {"type": "keyword", "store": true}, "tag": {"type": "keyword"},
+    });
+    let source = json!({"includes": ["tag"]});
+    client.put("/shop", json!({"mappings": {"_source": source, "properties": properties}})).ok();
+    client.put("/shop/_doc/1", json!({"note": "oak", "kept": "oak", "cost": 3, "likes": "a", "tag": "a"})).ok();
+    let search = |body: Value| hits(&client.post("/shop/_search", body).ok()).first().cloned().unwrap_or_default();
+
+    assert_eq!(search(json!({"fields": ["*"]}))["fields"], json!({"tag": ["a"]}));
+    let all = json!({"fields": ["*"], "docvalue_fields": ["cost"], "stored_fields": ["kept"]});
+    assert_eq!(search(all)["fields"], json!({"tag": ["a"], "cost": [3], "kept": ["oak"]}));
+    assert_eq!(client.get("/shop/_doc/1?stored_fields=kept").ok()["fields"], json!({"kept": ["oak"]}));
+    let marked = json!({"query": {"multi_match": {"query": "oak"}}, "highlight": {"fields": {"*": {}}}});
+    assert_eq!(search(marked)["highlight"], json!({"kept": ["<em>oak</em>"]}));
+    let scripts = json!({"a": {"script": "params._source.cost"}, "b": {"script": "doc['cost'].value"}});
+    assert_eq!(search(json!({"script_fields": scripts}))["fields"], json!({"a": [null], "b": [3]}));
+
+    let finds = |query: Value| !search(json!({"query": query})).is_null();
+    let lookup = |store| json!({"terms": {"tag": {"index": "shop", "id": "1", "path": "likes", "store": store}}});
+    assert_eq!([false, true].map(lookup).map(finds), [false, true]);
+    let like = |field| {
+        json!({"more_like_this": {
+            "fields": [field], "like": {"_id": "1"}, "min_term_freq": 1, "min_doc_freq": 1, "include": true,
+        }})
+    };
+    assert_eq!(["note", "kept"].map(like).map(finds), [false, true]);
+}
+
+#[test]
+fn fields_are_refused_without_a_source() {
+    let (_server, client) = with_source(json!({"enabled": false}));
+    refused(client.post("/shop/_search", json!({"fields": ["cost"]})), 400, "illegal_argument_exception", "disabled");
+}

@@ -3,7 +3,7 @@
 //! The cluster's own reads, such as a backup's, go on in a closed index. So it is the endpoints that ask.
 
 use super::{Kind, Reader};
-use bytes::Bytes;
+use super::visible::Visible;
 use epochal_model::{Error, ErrorKind, FillToken, Index, SourceFilter};
 use std::sync::Arc;
 
@@ -49,10 +49,10 @@ impl Reader {
         id: &str,
         routing: Option<&str>,
         filter: &SourceFilter,
-    ) -> Result<Option<Bytes>, Error> {
+    ) -> Result<Option<Visible>, Error> {
         let routing = self.routing(name, index, routing)?;
-        let found = self.get_as_shown(index, &[id.into()], filter).await?.pop().flatten();
-        Ok(found.filter(|it| routing.is_none() || it.is_reached_by(routing)).and_then(|it| it.source))
+        let found = self.get(index, &[id.into()], filter).await?.pop().flatten();
+        found.filter(|it| routing.is_none() || it.is_reached_by(routing)).map(|it| self.visible(index, &it)).transpose()
     }
 }
 

@@ -18,6 +18,7 @@ pub mod renewal;
 mod searches;
 pub(crate) mod sight;
 pub mod timeline;
+pub mod visible;
 
 use crate::admission::turns::ReadPermit;
 use crate::admission::{Ticket, Work};

@@ -4,7 +4,7 @@
 //! built on one holds to it, without knowing of it.
 use super::Reader;
 use crate::{Gateway, deadline, no_majority};
-use epochal_model::{ApiKey, Bool, Document, Error, ErrorKind, IdempotencyKey, Index, Query, Search, SortBy, SortKey};
+use epochal_model::{ApiKey, Bool, Error, ErrorKind, IdempotencyKey, Index, Query, Search, SortBy, SortKey};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -72,36 +72,6 @@ impl Reader {
     /// Whether some documents are hidden from it.
     pub fn has_key_with_filter(&self) -> bool {
         self.sight.as_ref().is_some_and(|sight| sight.key.filter.is_some())
-    }
-
-    /// Some documents, for making something of them that a client is shown. A limited key gets nothing of what their mapping
-    /// leaves out of `_source`.
-    pub fn as_shown<'a>(&self, index: &Index, documents: &'a [Document]) -> Result<Cow<'a, [Document]>, Error> {
-        let filter = &index.schema.options.0.source;
-        if self.sight.is_none() || *filter == epochal_model::SourceFilter::All {
-            return Ok(documents.into());
-        }
-        let bytes = documents.iter().map(Document::bytes).sum();
-        self.account().charge(bytes)?;
-        let mut shown = documents.to_vec();
-        epochal_platform::in_proportion_to(bytes * filter.scans(), || {
-            for document in &mut shown {
-                epochal_source::hide_source(&index.schema, document);
-                document.source.get_or_insert("{}".into());
-            }
-        });
-        Ok(shown.into())
-    }
-
-    /// [`Reader::get`], [as shown](Self::as_shown).
-    pub async fn get_as_shown(
-        &self,
-        index: &Index,
-        ids: &[String],
-        filter: &epochal_model::SourceFilter,
-    ) -> Result<Vec<Option<Document>>, Error> {
-        let shown = |found: Option<Document>| Ok(self.as_shown(index, found.as_slice())?.first().cloned());
-        self.get(index, ids, filter).await?.into_iter().map(shown).collect()
     }
 
     /// The script of a filter runs on hidden documents too, so what it says as it fails may be of any.

@@ -6,8 +6,8 @@ use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
-use epochal_gateway::{Reader, Speller, filled_places, occurrences, windows};
-use epochal_model::{Document, Field, FieldId, FieldKind, LoosePhrase, Query, Schema, SourceFilter};
+use epochal_gateway::{Reader, Speller, Visible, filled_places, occurrences, windows};
+use epochal_model::{Field, FieldId, FieldKind, LoosePhrase, Query, Schema, SourceFilter};
 use epochal_source::{Analyzer, normalized, texts};
 use fragments::{Highlight, Style, Text};
 use serde_json::{Map, Value as Json};
@@ -84,14 +84,13 @@ impl<'a> Highlighter<'a> {
     }
 
     /// The highlights of each document.
-    pub async fn apply_to_all(&self, reader: &Reader, documents: &[Document]) -> Result<Vec<Map<String, Json>>> {
+    pub async fn apply_to_all(&self, reader: &Reader, documents: &[Visible]) -> Result<Vec<Map<String, Json>>> {
         let mut highlights = Vec::with_capacity(documents.len());
         let mut work_done = 0;
         for document in documents {
-            let source = document.source.as_deref().unwrap_or_default();
-            let work = source.len().saturating_mul(self.cost);
+            let work = document.indexed().len().saturating_mul(self.cost);
             let meter = meter_of(reader);
-            highlights.push(meter.in_turn(work, || self.apply(source, meter))??);
+            highlights.push(meter.in_turn(work, || self.apply(document, meter))??);
             work_done += work;
             if work_done > MILLISECONDS_AT_A_STRETCH * WORK_IN_A_MILLISECOND {
                 let millis = std::mem::take(&mut work_done) / WORK_IN_A_MILLISECOND;
@@ -102,7 +101,7 @@ impl<'a> Highlighter<'a> {
     }
 
     /// The fragments of each field that has any.
-    fn apply(&self, source: &[u8], meter: Meter) -> Result<Map<String, Json>> {
+    fn apply(&self, document: &Visible, meter: Meter) -> Result<Map<String, Json>> {
         let mut highlights = Map::new();
         for (&id, (style, leaves)) in
             self.fields.iter().filter(|(_, (style, leaves))| !leaves.is_empty() || style.no_match_size > 0)
@@ -110,7 +109,7 @@ impl<'a> Highlighter<'a> {
             let field = self.schema.field(id);
             let scratch = meter.account.part();
             let mut values = Ok(Vec::new());
-            texts(self.schema, self.schema.extent(), source, id, |text| {
+            texts(self.schema, self.schema.extent(), document.text_of(field), id, |text| {
                 let Ok(so_far) = &mut values else { return };
                 match self.highlights(field, leaves, text, meter.on(&scratch)) {
                     // A keyword is shown as it is indexed, which is after its normalizer.
