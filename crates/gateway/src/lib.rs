@@ -34,8 +34,8 @@ pub use epochal_coordinator::{
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
 pub use epochal_routes::{Phase, Timing, messages::LARGE_SLICE_BYTES};
 pub use epochal_search::{
-    Frequency, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object, occurrences,
-    rank_objects, windows,
+    Frequency, PooledStatistics, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object,
+    occurrences, rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{SearchTimes, TimeSums};

@@ -53,6 +53,8 @@ pub struct SearchBody {
     /// Whether `track_total_hits` was given as a number.
     has_count_limit: bool,
     pub track_scores: bool,
+    /// Whether several indexes score by the statistics of all of them.
+    pub pools_statistics: bool,
     /// As in OpenSearch's top hits and nested hits: if there is a `sort`, a score is shown only among its values.
     pub hides_sort_scores: bool,
     pub show_version: bool,
@@ -139,6 +141,7 @@ impl SearchBody {
         }
         let mut search = SearchBody::parse_without_url(body, index)?;
         search.selection = Selection::from_params(params)?;
+        search.pools_statistics = params.take("search_type").map_or(Ok(false), |name| pools_statistics(&name))?;
         if let Some(source) = source_filter::from_params(params)? {
             search.source = source;
         }
@@ -218,6 +221,7 @@ impl SearchBody {
             leaves_out: None,
             respelled: Arc::default(),
             hides_sort_scores: false,
+            pools_statistics: false,
             target,
             total_as_number: false,
             has_count_limit: given_limit.flatten().is_some_and(|limit| limit != COUNT_ALL),
@@ -474,6 +478,17 @@ impl SearchBody {
             // Left to themselves, documents that tie come newest first, and nested objects as in their source.
             order.track_scores(search, SortKey::new(SortBy::Seq, self.within.is_none()));
         }
+    }
+}
+
+/// Whether a `search_type` has several indexes score by the statistics of all of them. Those of one are exact anyway.
+pub fn pools_statistics(search_type: &str) -> Result<bool> {
+    match search_type {
+        "query_then_fetch" => Ok(false),
+        "dfs_query_then_fetch" => Ok(true),
+        other => Err(Failure::illegal(format!(
+            "No search type for [{other}]; [search_type] is [query_then_fetch] or [dfs_query_then_fetch]"
+        ))),
     }
 }
 

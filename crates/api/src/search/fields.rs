@@ -118,7 +118,8 @@ impl Wishes {
                 && (shows_flat || *manner == Manner::DocValues && schema.nested_around(&owner.name) == within)
             {
                 date_format(owner, format.as_deref())?;
-                let key = keys.entry(name.clone()).or_insert((id, flat_term(&name[owner.name.len()..], ""), Vec::new()));
+                let key =
+                    keys.entry(name.clone()).or_insert((id, flat_term(&name[owner.name.len()..], ""), Vec::new()));
                 key.2.retain(|known| known != manner);
                 key.2.insert(0, *manner);
             }

@@ -245,7 +245,13 @@ impl Listing<'_> {
     }
 
     /// The object has so many `bytes` in all.
-    async fn extras(&self, list: &List<'_>, object: NestedObject<'_>, visible: &Visible, bytes: usize) -> Result<Vec<u8>> {
+    async fn extras(
+        &self,
+        list: &List<'_>,
+        object: NestedObject<'_>,
+        visible: &Visible,
+        bytes: usize,
+    ) -> Result<Vec<u8>> {
         let meter = meter_of(self.searcher.reader);
         let mut out = Vec::new();
         self.write_identity(object.number, &mut out);

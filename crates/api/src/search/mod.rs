@@ -31,7 +31,7 @@ use crate::manage::selection::Selection;
 use crate::reply::{Reply, needs_bare_errors};
 use crate::request::{Request, meter_of};
 use answer::Answer;
-use body::{Outer, Plan};
+use body::{Outer, Plan, pools_statistics};
 use collapse::Collapse;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
@@ -148,8 +148,9 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
 pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: Form) -> Result<Reply> {
     json::check_size(&request.body)?;
     let selection = Selection::from_params(&mut request.params)?;
+    let pools = request.params.take("search_type").map_or(Ok(false), |name| pools_statistics(&name))?;
     let mut searches = in_proportion_to(request.body.len() * 10, || {
-        parse_searches(&request.body, index, selection, form, request.meter())
+        parse_searches(&request.body, index, (selection, pools), form, request.meter())
     })?;
     let typed_keys = take_common_params(&mut request, searches.iter_mut().flatten())?;
     let searches = &searches;
@@ -216,7 +217,7 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>, form: F
     }))
 }
 
-/// Ways to say how OpenSearch should go about a search. Scores are always global here, results never partial, and a
+/// Ways to say how OpenSearch should go about a search. Results are never partial here, and a
 /// `routing` reaches every document, as it does in an index of one shard.
 const HARMLESS_OPTIONS: &[&str] = &[
     "allow_partial_search_results",
@@ -226,7 +227,6 @@ const HARMLESS_OPTIONS: &[&str] = &[
     "pre_filter_shard_size",
     "request_cache",
     "routing",
-    "search_type",
 ];
 
 /// Returns `typed_keys`.
@@ -247,7 +247,7 @@ fn take_common_params<'a>(
 fn parse_searches(
     text: &[u8],
     default_index: Option<&str>,
-    selection: Selection,
+    (selection, pools): (Selection, bool),
     form: Form,
     meter: Meter,
 ) -> Result<Vec<Result<SearchBody>>> {
@@ -271,6 +271,8 @@ fn parse_searches(
         header.ignore(HARMLESS_OPTIONS);
         header.take("preference").as_ref().and_then(|it| it.as_str()).map_or(Ok(()), check_preference)?;
         let selection = selection.overridden_by(&mut header)?;
+        header.drop_default("search_type", serde_json::Value::Null);
+        let pools = header.read("search_type", json::string)?.map_or(Ok(pools), |name| pools_statistics(&name))?;
         header.finish()?;
         let index = index.as_deref().or(default_index);
         meter.spend(size_of::<SearchBody>() + index.map_or(0, str::len))?;
@@ -279,7 +281,8 @@ fn parse_searches(
         bodies.push(match own_fault(parsed)? {
             Err(failure) if form == Form::Plain && !failure.is_in_search_phase() => return Err(failure),
             parsed => parsed.map(|mut body| {
-                (body.bytes, body.selection) = (meter.account.charged() - before, selection);
+                (body.bytes, body.selection, body.pools_statistics) =
+                    (meter.account.charged() - before, selection, pools);
                 body
             }),
         });
@@ -359,14 +362,8 @@ async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> R
     let meter = meter_of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
-    let lookups = Lookups::default();
-    let make_plan = || body.plan(&index.schema, Meter { lookups: Some(&lookups), ..for_plan });
-    let mut plan = make_plan()?;
-    if lookups.wanted().is_some() {
-        lookups::answer(reader, &index, &lookups).boxed().await?;
-        plan = make_plan()?;
-    }
-    let Plan { mut search, post_filter, order, mut aggregations, mut parts } = plan;
+    let Plan { mut search, post_filter, order, mut aggregations, mut parts } =
+        plan(reader, body, &index, for_plan).await?;
     if let Some(boost) = several::boost_of(reader, &index, &body.indices_boost)? {
         search.query = Query::Boost(search.query.into(), boost);
     }
@@ -491,6 +488,18 @@ async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> R
     Ok(answer)
 }
 
+/// Compiles a search, with whatever it has to look up first.
+async fn plan(reader: &Reader, body: &SearchBody, index: &Index, meter: Meter<'_>) -> Result<Plan> {
+    let lookups = Lookups::default();
+    let make_plan = || body.plan(&index.schema, Meter { lookups: Some(&lookups), ..meter });
+    let plan = make_plan()?;
+    if lookups.wanted().is_none() {
+        return Ok(plan);
+    }
+    lookups::answer(reader, index, &lookups).boxed().await?;
+    make_plan()
+}
+
 async fn fetch(searcher: &Searcher<'_>, found: &Found, filter: &SourceFilter) -> Result<Vec<Document>> {
     Ok(if found.hits.is_empty() {
         Vec::new()
@@ -508,7 +517,7 @@ mod tests {
             Target::Index(name) => name,
             Target::Pit(_) => "pit".into(),
         };
-        Ok(parse_searches(text.as_bytes(), Some("a"), Selection::default(), Form::Plain, Meter::unlimited())?
+        Ok(parse_searches(text.as_bytes(), Some("a"), (Selection::default(), false), Form::Plain, Meter::unlimited())?
             .into_iter()
             .flatten()
             .map(name)

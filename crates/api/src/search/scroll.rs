@@ -47,6 +47,9 @@ struct Cursor {
     /// The names that it began with, if an alias among them has a filter, which every page must keep to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     names: Option<String>,
+    /// All of its indexes, by number, if they score by the statistics of all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pooled: Vec<u32>,
 }
 
 /// What an id holds besides its pin. Clients can forge one, so it is trusted no more than a request.
@@ -267,8 +270,8 @@ fn ended() -> Error {
 
 async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
     let is_first = cursor.total.is_none();
+    let indexes = if is_first { body.indexes(reader)? } else { Vec::new() };
     if is_first {
-        let indexes = body.indexes(reader)?;
         cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
         if let Target::Index(names) = &body.target {
             let names = body.selection.parts_that_count(names);
@@ -281,11 +284,16 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         }
         if indexes.len() > 1 {
             body.check_scroll_of_several()?;
-            cursor.total = Some(count(reader, body, &indexes).await?);
+            cursor.pooled = if body.pools_statistics { cursor.indexes.clone() } else { Vec::new() };
         }
     }
 
     let all = reader.indexes();
+    let pooled = Vec::from_iter(all.iter().filter(|index| cursor.pooled.contains(&index.id.0)).cloned());
+    let reader = &*several::scoring_reader(reader, &body.for_count(), &pooled).await?;
+    if indexes.len() > 1 {
+        cursor.total = Some(count(reader, body, &indexes).await?);
+    }
     let mut page: Option<Answer> = None;
     while let Some(&number) = cursor.indexes.last() {
         let taken = page.as_ref().map_or(0, |page| page.found.hits.len());

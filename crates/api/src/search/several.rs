@@ -3,16 +3,19 @@
 use super::aggregations::{Aggregations, check_buckets};
 use super::answer::Answer;
 use super::body::SearchBody;
+use super::rescore::Rescorer;
 use super::run_on;
 use crate::request::meter_of;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::merged::Merger;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::sort::{Order, SortTypes};
-use epochal_gateway::Reader;
+use epochal_gateway::{PooledStatistics, Reader};
 use epochal_model::{Found, Index, Schema, Total};
 use serde_json::Value as Json;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// Any index may have the whole page, so each gives up to that many documents.
@@ -59,9 +62,31 @@ pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Res
     Ok(None)
 }
 
+/// The reader by which each of some indexes is to be searched. If the search asks for that, it scores by the statistics of all.
+pub async fn scoring_reader<'a>(
+    reader: &'a Reader,
+    body: &SearchBody,
+    indexes: &[Arc<Index>],
+) -> Result<Cow<'a, Reader>> {
+    if !body.pools_statistics || indexes.len() < 2 || reader.cluster_version() < ClusterVersion::V10 {
+        return Ok(Cow::Borrowed(reader));
+    }
+    let mut statistics = PooledStatistics::default();
+    for index in indexes {
+        let scratch = reader.account().part();
+        let meter = meter_of(reader).on(&scratch);
+        let mut plan = super::plan(reader, body, index, meter).await?;
+        let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, meter, &mut plan.parts)?;
+        let queries = Vec::from_iter([&plan.search.query].into_iter().chain(rescorers.iter().map(|it| &it.query)));
+        statistics.add(reader.scoring_statistics(index, &queries).await?);
+    }
+    Ok(Cow::Owned(reader.scoring_by(statistics)))
+}
+
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
     let meter = meter_of(reader);
     let (from, mut of_each) = body.for_each_index(&indexes, meter)?;
+    let reader = &*scoring_reader(reader, &of_each, &indexes).await?;
     let asked = body.aggregations().filter(|_| !indexes.is_empty());
     let mut merger = asked.map(|asked| Merger::new(asked, &indexes)).transpose()?;
     if let Some(merger) = &mut merger {

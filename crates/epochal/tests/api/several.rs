@@ -255,3 +255,61 @@ fn an_index_of_doubles_rounds_no_key_of_another() {
     let found = client.post("/part*/_search", json!({"aggs": {"a": {"terms": {"field": "order"}}}})).ok();
     assert_eq!(found["aggregations"]["a"]["buckets"][0], json!({"key": (1_i64 << 62) + 2, "doc_count": 2}));
 }
+
+#[test]
+fn dfs_query_then_fetch_scores_as_one_index_does() {
+    let server = Server::start();
+    let client = server.client();
+    let fields = json!({"title": "text", "parts": {"type": "nested", "properties": {"name": {"type": "text"}}}});
+    let part = |titles: &[&str]| {
+        (fields.clone(), titles.iter().map(|title| json!({"title": title, "parts": {"name": title}})).collect())
+    };
+    let first = part(&["oak table", "oak chair", "old oak chair", "oak lamp", "red cable"]);
+    load(&client, fields.clone(), &[first, part(&["oak table", "pine table and a pine chair", "cable"])]);
+    let scores = |answer: &Value| {
+        let score =
+            |hit: &Value| (hit["_id"].as_str().unwrap().to_owned(), format!("{:.4}", hit["_score"].as_f64().unwrap()));
+        std::collections::BTreeMap::from_iter(hits(answer).iter().map(score))
+    };
+    let oak = json!({"match": {"title": "oak table"}});
+    let phrase = json!({"match_phrase": {"title": "oak table"}});
+    for search in [
+        json!({"query": oak}),
+        json!({"query": phrase}),
+        json!({"query": {"match_phrase_prefix": {"title": "oak ta"}}}),
+        json!({"query": {"fuzzy": {"title": "sable"}}}),
+        json!({"query": {"nested": {"path": "parts", "query": {"match": {"parts.name": "oak chair"}}}}}),
+        json!({"query": oak, "min_score": 0.5}),
+        json!({"query": oak, "rescore": {"query": {"rescore_query": {"match": {"title": "chair"}}}}}),
+    ] {
+        let wanted = scores(&client.post("/whole/_search", search.clone()).ok());
+        let answer = client.post("/part*/_search?search_type=dfs_query_then_fetch", search.clone()).ok();
+        assert_eq!(scores(&answer), wanted, "{search}");
+        assert_ne!(scores(&client.post("/part*/_search", search.clone()).ok()), wanted, "{search}");
+    }
+
+    let search = json!({"query": oak, "explain": true});
+    let wanted = scores(&client.post("/whole/_search", search.clone()).ok());
+    let lines = [json!({}), search.clone(), json!({"search_type": "query_then_fetch"}), search.clone()];
+    let answers = client.post_lines("/part*/_msearch?search_type=dfs_query_then_fetch", lines).ok()["responses"].take();
+    assert_eq!([0, 1].map(|place| scores(&answers[place]) == wanted), [true, false]);
+    assert!(hits(&answers[0]).iter().all(|hit| hit["_explanation"]["value"] == hit["_score"]));
+    let filled =
+        client.post("/part*/_search/template?search_type=dfs_query_then_fetch", json!({"source": search})).ok();
+    assert_eq!(scores(&filled), wanted);
+
+    // The statistics are of all documents, whatever an alias finds of them.
+    client.put("/part*/_alias/tables", json!({"filter": {"match": {"title": "table"}}})).ok();
+    let some = scores(&client.post("/tables/_search?search_type=dfs_query_then_fetch", search).ok());
+    assert!(some.len() == 3 && some.iter().all(|(id, score)| wanted[id] == *score), "{some:?}");
+
+    let search = json!({"query": oak, "sort": "_doc", "track_scores": true, "size": 2});
+    let mut page = client.post("/part*/_search?search_type=dfs_query_then_fetch&scroll=1m", search).ok();
+    let mut scrolled = std::collections::BTreeMap::new();
+    while !hits(&page).is_empty() {
+        scrolled.extend(scores(&page));
+        page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
+    }
+    assert_eq!(scrolled, wanted);
+    refused(client.get("/part*/_search?search_type=count"), 400, "illegal_argument_exception", "[count]");
+}

@@ -2,8 +2,8 @@
 //!
 //! The cluster's own reads, such as a backup's, go on in a closed index. So it is the endpoints that ask.
 
-use super::{Kind, Reader};
 use super::visible::Visible;
+use super::{Kind, Reader};
 use epochal_model::{Error, ErrorKind, FillToken, Index, SourceFilter};
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use epochal_compat::Since;
 use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Search, SourceFilter, Term};
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
-use epochal_search::{Answer, Groups, Limits, Plan, Step};
+use epochal_search::{Answer, Groups, Limits, Plan, PooledStatistics, Step};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -92,6 +92,10 @@ impl Groups for IndexAtEpoch<'_> {
 
     fn hides_documents(&self) -> bool {
         self.reader.has_key_with_filter()
+    }
+
+    fn pooled_statistics(&self) -> Option<&PooledStatistics> {
+        self.reader.pooled.as_deref()
     }
 
     fn limits(&self) -> Limits {

@@ -115,6 +115,8 @@ pub struct Reader {
     sight: Option<sight::Sight>,
     /// The filter of the alias by which an index is searched.
     narrowing: Option<Arc<(IndexId, Query)>>,
+    /// What its searches score by, if not by the statistics of their own index.
+    pooled: Option<Arc<epochal_search::PooledStatistics>>,
 }
 
 /// What one run of a read has, at one epoch.
@@ -329,7 +331,8 @@ impl Gateway {
             asked: resources.now,
             attempt: attempt.clone(),
             sight: self.2.clone(),
-            narrowing: None
+            narrowing: None,
+            pooled: None
         }));
         let read = poll_fn(|cx| {
             let _start = start.take();

@@ -3,7 +3,7 @@
 use super::groups::IndexAtEpoch;
 use super::{Reader, metering};
 use epochal_model::{Error, Found, Fuzzy, Hit, Index, Query, Search, Seq, Term};
-use epochal_search::{Profile, Spelling, Watched};
+use epochal_search::{PooledStatistics, Profile, Spelling, Watched};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -55,6 +55,25 @@ impl Reader {
                 }
             }
         })
+    }
+
+    /// An index's share of the statistics by which some queries score. Like those of any score, they are of all its documents.
+    pub fn scoring_statistics<'a>(
+        &'a self,
+        index: &'a Index,
+        queries: &'a [&'a Query],
+    ) -> BoxFuture<'a, Result<PooledStatistics, Error>> {
+        Box::pin(async move {
+            self.check_revealed(index)?;
+            let groups = IndexAtEpoch::new(self, index, None);
+            let share = epochal_search::scoring_statistics(&groups, &self.gateway.estimates, index, queries).await?;
+            self.account().charge(share.bytes()).map(|()| share)
+        })
+    }
+
+    /// The same reader, but its searches score by these statistics.
+    pub fn scoring_by(&self, statistics: PooledStatistics) -> Reader {
+        Reader { pooled: Some(statistics.into()), ..self.clone() }
     }
 
     /// The words that a fuzzy one could stand for, and how common each is.

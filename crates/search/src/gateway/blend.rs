@@ -10,24 +10,37 @@ use epochal_model::{Error, FieldId, Query, Term};
 use futures::future::try_join_all;
 use std::cmp::Reverse;
 
+/// A word of a field, with its boost.
+type Boosted = (FieldId, String, f32);
+
 impl<G: Groups> Searcher<'_, G> {
+    pub(super) async fn blend(&self, words: &[Boosted], others: f32) -> Result<Query, Error> {
+        let option = |((field, word, boost), holders, totals): (&Boosted, _, _)| {
+            let weight = self.weight(*field, word, holders, totals);
+            Query::Boost(Query::Weighed(*field, vec![word.clone()], weight).into(), *boost)
+        };
+        Ok(Query::Best(self.blended_statistics(words).await?.into_iter().map(option).collect(), others))
+    }
+
+    /// Those of the words that any document has, each with how many are taken to have it, and with its field's totals.
     /// As in OpenSearch, each is taken to be as common as the commonest, and by one more for each step that it is rarer.
-    pub(super) async fn blend(&self, words: &[(FieldId, String, f32)], others: f32) -> Result<Query, Error> {
+    pub(super) async fn blended_statistics<'w>(
+        &self,
+        words: &'w [Boosted],
+    ) -> Result<Vec<(&'w Boosted, u64, FieldStatistics)>, Error> {
         let statistics = try_join_all(words.iter().map(|(field, word, _)| self.statistics_of(*field, word))).await?;
         let mut found: Vec<_> = words.iter().zip(statistics).filter(|(_, (holders, _))| *holders > 0).collect();
         found.sort_by_key(|(_, (holders, _))| Reverse(*holders));
         let ceiling = found.iter().map(|(_, (_, totals))| totals.length).min().unwrap_or(0);
         let commonest = found.first().map_or(0, |(_, (holders, _))| ceiling.min(*holders));
 
-        let mut options = Vec::new();
+        let mut blended = Vec::new();
         for (steps, alike) in (0..).zip(found.chunk_by(|a, b| a.1.0 == b.1.0)) {
-            for ((field, word, boost), (_, totals)) in alike {
-                let weight = totals
-                    .weight(totals.documents.min(commonest + steps), super::compile::similarity(self.index, *field));
-                options.push(Query::Boost(Query::Weighed(*field, vec![word.clone()], weight).into(), *boost));
-            }
+            blended.extend(
+                alike.iter().map(|&(word, (_, totals))| (word, totals.documents.min(commonest + steps), totals)),
+            );
         }
-        Ok(Query::Best(options, others))
+        Ok(blended)
     }
 
     /// How many documents or nested objects have a word, and its field's totals.

@@ -111,7 +111,7 @@ impl<G: Groups> Searcher<'_, G> {
             unknown: Unknown::default(),
             expansions: expansions.into_iter(),
             weights: weights.into_iter(),
-            needs_weights: false,
+            needs_weights: self.groups.pooled_statistics().is_some(),
             outer_boost: 1.0,
         };
         let (compiled, Unknown { ranges, words }) = compiler(Vec::new(), Vec::new()).compile(search, is_scored)?;
@@ -124,12 +124,18 @@ impl<G: Groups> Searcher<'_, G> {
         }
         let mut weights = Vec::new();
         for some in words.chunks(WORDS_WEIGHED_AT_ONCE) {
-            let steps = Vec::from_iter(some.iter().map(|(field, word)| self.statistics_of(*field, word)));
-            let each = try_join_all(steps).await?.into_iter().zip(some);
-            weights
-                .extend(each.map(|((holders, totals), (id, _))| totals.weight(holders, similarity(self.index, *id))));
+            let steps = Vec::from_iter(some.iter().map(|(field, word)| self.weight_of(*field, word)));
+            weights.extend(try_join_all(steps).await?);
         }
         Ok(compiler(expansions, weights).compile(search, is_scored)?.0)
+    }
+
+    async fn weight_of(&self, id: FieldId, word: &str) -> Result<Weight, Error> {
+        if let Some(weight) = self.pooled_weight(id, word) {
+            return Ok(weight);
+        }
+        let (holders, totals) = self.statistics_of(id, word).await?;
+        Ok(totals.weight(holders, similarity(self.index, id)))
     }
 }
 
@@ -144,7 +150,8 @@ struct Compiler<'a> {
     /// A first compilation finds what is unknown, and a second is given it: each range's words, and each word's weight.
     expansions: std::vec::IntoIter<Vec<String>>,
     weights: std::vec::IntoIter<Weight>,
-    /// Set inside a `min_score`. Nothing could be counted there before the weights were known.
+    /// Set inside a `min_score`, where nothing could be counted before the weights were known. Set throughout if they go by
+    /// several indexes, of which a group knows nothing.
     needs_weights: bool,
     /// The product of the boosts around the part at hand, back to the nearest filter. A `min_score` depends on it even
     /// when no score is wanted.

@@ -18,6 +18,7 @@ impl<G: Groups> Searcher<'_, G> {
         let words: Vec<String> = nearest.iter().map(|(word, _)| word.clone()).collect();
         let Some(weight) = self.weigh(fuzzy.field, &words).await? else { return Ok(Query::None) };
         let option = |(word, likeness): (String, f32)| {
+            let weight = self.pooled_weight(fuzzy.field, &word).unwrap_or(weight);
             Query::Boost(Query::Weighed(fuzzy.field, vec![word], weight).into(), likeness.max(0.0))
         };
         let should = nearest.into_iter().map(option).collect();
@@ -25,7 +26,7 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     /// The likest first, each with its likeness.
-    async fn nearest_words(&self, fuzzy: &Fuzzy) -> Result<Vec<(String, f32)>, Error> {
+    pub(super) async fn nearest_words(&self, fuzzy: &Fuzzy) -> Result<Vec<(String, f32)>, Error> {
         let length = fuzzy.word.chars().count();
         let mut speller = Speller::new(fuzzy);
         let mut likeness_of = |word: &str| {

@@ -11,6 +11,7 @@ mod nested;
 mod patterns;
 mod phrase;
 mod plan;
+mod pooled;
 mod positions;
 mod prefixes;
 mod profile;
@@ -26,6 +27,7 @@ mod two_phase;
 
 pub use estimates::Estimates;
 pub use plan::Plan;
+pub use pooled::PooledStatistics;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
 pub use spellings::{Frequency, Spelling};
@@ -72,6 +74,11 @@ pub trait Groups: Sized + Sync {
         false
     }
 
+    /// What its scores go by, if not by the statistics of this index alone.
+    fn pooled_statistics(&self) -> Option<&PooledStatistics> {
+        None
+    }
+
     /// Is shown each plan once it has run.
     fn note_plan(&self, _plan: &Plan) {}
 
@@ -114,6 +121,16 @@ pub async fn rewrite(
     let mut setting = Setting::SHARED;
     setting.context = &context;
     Searcher { groups, estimates, index }.rewrite(query, setting).await
+}
+
+/// An index's share of the statistics by which some queries score.
+pub async fn scoring_statistics(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    queries: &[&Query],
+) -> Result<PooledStatistics, Error> {
+    Searcher { groups, estimates, index }.gather(queries).await
 }
 
 /// All the words that a fuzzy one could stand for, itself included, in alphabetical order.

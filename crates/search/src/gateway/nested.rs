@@ -49,11 +49,9 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// As [`Searcher::weigh_each`] does, but by how many objects have each word.
     pub(super) async fn weigh_in_objects(&self, field: FieldId, words: Vec<&String>) -> Result<Vec<Weight>, Error> {
-        let statistics = try_join_all(words.into_iter().map(|word| self.statistics_of(field, word))).await?;
-        let held = statistics.into_iter().filter(|&(holders, _)| holders > 0);
-        Ok(held
-            .map(|(holders, totals)| totals.weight(holders, super::compile::similarity(self.index, field)))
-            .collect())
+        let statistics = try_join_all(words.iter().map(|word| self.statistics_of(field, word))).await?;
+        let held = words.iter().zip(statistics).filter(|(_, (holders, _))| *holders > 0);
+        Ok(held.map(|(word, (holders, totals))| self.weight(field, word, holders, totals)).collect())
     }
 
     /// First rewrites the filters by which a search's sort keys and aggregations choose their objects.

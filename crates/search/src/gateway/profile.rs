@@ -88,6 +88,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.hides_documents()
     }
 
+    fn pooled_statistics(&self) -> Option<&super::PooledStatistics> {
+        self.groups.pooled_statistics()
+    }
+
     fn limits(&self) -> Limits {
         self.groups.limits()
     }

@@ -310,6 +310,18 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// Finishes the last word of a phrase, if need be, and then finds it.
     async fn complete(&self, loose: &LoosePhrase, setting: Setting<'_>) -> Result<Query, Error> {
+        match self.completed(loose).await? {
+            phrase @ Query::LoosePhrase(_) => self.rewrite_phrase(&phrase, setting).await,
+            any @ Query::Bool(_) if self.is_nested(loose.field) => {
+                self.rewrite_for_objects(&any, setting.is_scored).await
+            }
+            any @ Query::Bool(_) => Ok(any),
+            other => self.rewrite(&other, setting).await,
+        }
+    }
+
+    /// What a phrase stands for once its last word is finished. It has yet to be rewritten.
+    pub(super) async fn completed(&self, loose: &LoosePhrase) -> Result<Query, Error> {
         let id = loose.field;
         field(self.index, id)?;
         let mut places = loose.places.clone();
@@ -320,8 +332,7 @@ impl<G: Groups> Searcher<'_, G> {
             let prefixes = std::mem::replace(last, self.first_completions(loose, max + usize::from(takes_all)).await?);
             if takes_all && is_lone {
                 let ranges = prefixes.into_iter().map(|prefix| Query::beginning_with(id, prefix)).collect();
-                let any = if last.len() > max { Query::Best(ranges, 0.0) } else { Query::Synonyms(id, last.clone()) };
-                return self.rewrite(&any, setting).await;
+                return Ok(if last.len() > max { Query::Best(ranges, 0.0) } else { Query::Synonyms(id, last.clone()) });
             } else if last.len() > max {
                 *last = self.all_completions(loose).await?;
             }
@@ -331,13 +342,12 @@ impl<G: Groups> Searcher<'_, G> {
         }
         if let [words] = &places[..] {
             if words.len() > MAX_CLAUSES_OF_A_PREFIX {
-                return self.rewrite(&Query::Terms(id, words.clone()), setting).await;
+                return Ok(Query::Terms(id, words.clone()));
             }
             let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
-            let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
-            return if self.is_nested(id) { self.rewrite_for_objects(&any, setting.is_scored).await } else { Ok(any) };
+            return Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }));
         }
-        self.rewrite_phrase(&Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }), setting).await
+        Ok(Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }))
     }
 
     /// The weight of the commonest of some words, unless no document has any.
