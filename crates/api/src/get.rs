@@ -1,7 +1,7 @@
 //! Documents by id: `_doc`, `_source` and `_mget`.
 
 use crate::PRIMARY_TERM;
-use crate::manage::indexes;
+use crate::names;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use crate::write::VersionType;
@@ -55,7 +55,7 @@ impl Lookup {
         let Wishes { source, stored_fields, routing, version } = &self.wishes;
         let meter = meter_of(reader);
         meter.check_time()?;
-        let index = indexes::find(reader, &self.index)?;
+        let index = names::find(reader, &self.index)?;
         let routing = reader.routing(&self.index, &index, routing.as_deref().map(String::as_str))?;
         let hides_source = stored_fields.as_ref().is_some_and(|names| !names.iter().any(|name| name == "_source"));
         let filter =

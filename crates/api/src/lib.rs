@@ -10,6 +10,7 @@ pub mod filter_path;
 mod get;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod manage;
+pub mod names;
 mod pins;
 pub mod reply;
 pub mod request;
@@ -34,7 +35,6 @@ pub use manage::settings::flatten as flatten_settings;
 pub mod shared {
     pub use crate::batches::Batches;
     pub use crate::manage::indexes::{create_like, is_still_like};
-    pub use crate::manage::selection::Selection;
     pub use crate::manage::templates::{SAVED_RULES_HEADER, read as read_template};
     pub use crate::manage::{aliases, indexes};
     pub use crate::search::scroll::Begun;

@@ -1,6 +1,6 @@
 //! Points in time, which the rest of Epochal calls pins.
 
-use crate::manage::selection::Selection;
+use crate::names::{self, Resolved, Selection};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -67,9 +67,9 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
 /// Gives the name of that index.
 async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin: Option<PinUse>) -> Result<String> {
     let look = |reader: &Reader| {
-        let index = crate::manage::indexes::find(reader, name)?;
+        let index = names::find(reader, name)?;
         reader.check_revealed(&index)?;
-        if crate::sight::filter_of_aliases(reader, &index, name)?.is_some() {
+        if Resolved::new(reader, index.clone(), name)?.is_filtered() {
             let reason = format!("[{name}] has a filter, which a point in time would not keep; use a scroll");
             return Err(Failure::illegal(reason));
         }

@@ -3,6 +3,7 @@
 use crate::manage::indexes::{self, Part};
 use crate::manage::scripts;
 use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
+use crate::names;
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::search::{Form, scroll};
@@ -88,19 +89,19 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
 
-        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
+        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, names::single(index)?).await,
         ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
         ("DELETE", None, ["_search", "point_in_time", "_all"]) => pins::close_all(request).await,
         ("GET", None, ["_search", "point_in_time", "_all"]) => pins::list(request).await,
 
         ("PUT", Some(index), []) => indexes::create(request, index).await,
-        ("DELETE", Some(index), []) => indexes::delete(request, indexes::single(index)?).await,
+        ("DELETE", Some(index), []) => indexes::delete(request, index).await,
         ("HEAD", Some(index), []) => indexes::exists(request, index).await,
         // `GET /metrics` hides this for an index of that name, and nothing else of it.
         ("GET", Some(name), []) if name != "metrics" => indexes::describe(request, index, Part::All).await,
         ("GET", _, ["_mapping" | "_mappings"]) => indexes::describe(request, index, Part::Mappings).await,
         ("PUT" | "POST", Some(index), ["_mapping" | "_mappings"]) => {
-            indexes::remap(request, indexes::single(index)?).await
+            indexes::remap(request, names::single(index)?).await
         }
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
         ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,

@@ -1,13 +1,11 @@
 //! The filters of aliases and of API keys. They are kept as JSON, and compiled with the mapping of each read's epoch.
-use crate::manage::indexes;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::{json, query};
 use epochal_gateway::Reader;
-use epochal_model::{Alias, Bool, Error, ErrorKind, Index, Pattern, Query, Schema};
+use epochal_model::{Alias, Bool, Error, ErrorKind, Index, Query, Schema};
 use serde_json::Value as Json;
-use std::collections::BTreeSet;
 
 const MAX_FILTER_BYTES: usize = 16 << 10;
 
@@ -39,7 +37,8 @@ pub fn check_filter_fits(alias: &Alias, schema: &Schema, meter: Meter) -> Result
     }
 }
 
-fn compile(reader: &Reader, index: &Index, filters: &[&str]) -> Result<Query> {
+/// A query for what any of some filters matches.
+pub(crate) fn compile(reader: &Reader, index: &Index, filters: &[&str]) -> Result<Query> {
     // An admin has written these.
     let meter = Meter { hides_documents: false, ..meter_of(reader) };
     let filters = filters.iter().map(|filter| json::parse_search(filter.as_bytes(), meter)).collect::<Result<_>>()?;
@@ -58,44 +57,4 @@ pub fn compile_filter_of_key(reader: &Reader, index: &Index, filter: &str) -> st
         false => ErrorKind::Forbidden
             .because(format!("the filter of this API key does not fit [{}]: {}", index.name, failure.reason)),
     })
-}
-
-/// The index of a name, for what reads all of it and so cannot keep to the filter of an alias.
-pub fn whole_index(reader: &Reader, name: &str) -> Result<std::sync::Arc<Index>> {
-    let index = reader.open_index(name).map_err(|error| Failure::from(error).about(name))?;
-    reader.check_revealed(&index)?;
-    if filter_of_aliases(reader, &index, name)?.is_some() {
-        return Err(Failure::illegal(format!("[{name}] has a filter, which this cannot keep to; name its index")));
-    }
-    Ok(index)
-}
-
-/// What an expression such as `red,blue-*` finds of an index, unless that is all of it: what any of the aliases finds by
-/// which it names the index.
-pub fn filter_of_aliases(reader: &Reader, index: &Index, expression: &str) -> Result<Option<Query>> {
-    if expression == index.name {
-        return Ok(None);
-    }
-    let own = Vec::from_iter(reader.aliases().filter(|(_, id)| *id == index.id).map(|(alias, _)| alias));
-    if own.iter().all(|alias| alias.filter.0.is_none()) {
-        return Ok(None);
-    }
-    // `None` stands for the whole index.
-    let mut filters = BTreeSet::new();
-    let mut has_met_wildcard = false;
-    for part in indexes::patterns(expression) {
-        meter_of(reader).check_time()?;
-        let excluded = part.strip_prefix('-').filter(|_| has_met_wildcard);
-        has_met_wildcard |= part.contains('*');
-        let pattern = Pattern::new(excluded.unwrap_or(part));
-        let aliased = own.iter().filter(|alias| pattern.fits(&alias.name)).map(|alias| alias.filter.0.as_deref());
-        let mut named = aliased.chain(pattern.fits(&index.name).then_some(None));
-        if excluded.is_none() {
-            filters.extend(named);
-        } else if named.next().is_some() {
-            filters.clear();
-        }
-    }
-    let filters = filters.into_iter().collect::<Option<Vec<_>>>().filter(|filters| !filters.is_empty());
-    filters.map(|filters| compile(reader, index, &filters)).transpose()
 }

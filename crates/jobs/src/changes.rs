@@ -87,7 +87,7 @@ async fn page(
     slice: ChangeSlice,
     size: u64,
 ) -> Result<(Arc<Index>, ChangePage)> {
-    let index = epochal_api::sight::whole_index(reader, name)?;
+    let index = epochal_api::names::whole_index(reader, name)?;
     let gone = |reason: String| Failure::from(ErrorKind::ChangesGone.because(reason)).about(name);
     let floor = reader.floor_of_feed(index.id).filter(|_| index.schema.wanted_changes().is_some());
     let from = match (start, floor) {

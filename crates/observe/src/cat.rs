@@ -2,9 +2,10 @@
 
 use super::cluster::{Health, describe_health};
 use super::{Census, role_names, state_name};
+use epochal_api::names::{self, Selection};
 use epochal_api::reply::Reply;
 use epochal_api::request::{Request, meter_of};
-use epochal_api::shared::{Cell, Selection, Table, aliases, indexes};
+use epochal_api::shared::{Cell, Table, aliases, indexes};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_gateway::{Read, Reader, ReplicaUsage};
 use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
@@ -139,7 +140,7 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
     let heads = ["alias", "index", "filter", "routing.index", "routing.search", "is_write_index"];
     let table = Table::new(heads, &mut request)?;
     let names = names.unwrap_or("*");
-    if indexes::patterns(names).count() > MAX_NAMES {
+    if names::patterns(names).count() > MAX_NAMES {
         return Err(Failure::illegal(format!("a list of aliases has at most {MAX_NAMES} parts")));
     }
     let selection = Selection::from_params(&mut request.params)?;

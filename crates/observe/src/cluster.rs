@@ -1,10 +1,10 @@
 //! What the cluster says about itself: `/`, `/_cluster/health` and `/_epochal/status`.
 
 use super::{describe_progress, role_names, state_name};
+use epochal_api::names::Selection;
 use epochal_api::reply::Reply;
 use epochal_api::request::{Request, nodes_unheard};
 use epochal_api::shared::Batches;
-use epochal_api::shared::Selection;
 use epochal_dsl::failure::Result;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_gateway::Gateway;

@@ -2,10 +2,10 @@
 
 use crate::metrics::{self, Scope};
 use crate::{Census, Traffic, cat, cluster, console, nodes, stats};
+use epochal_api::names;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::route::{MoreEndpoints, Route};
-use epochal_api::shared::indexes;
 use epochal_dsl::failure::Result;
 use futures::future::{BoxFuture, FutureExt, ready};
 
@@ -34,7 +34,7 @@ impl<M: MoreEndpoints> MoreEndpoints for Observatory<M> {
             ("GET" | "HEAD", None, []) => ready(cluster::greet(request, node_name)).boxed(),
             ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).boxed(),
             ("GET", None, ["_cluster", "health", index]) => {
-                async move { cluster::health(request, Some(indexes::single(index)?)).await }.boxed()
+                async move { cluster::health(request, Some(names::single(index)?)).await }.boxed()
             }
             ("GET", None, ["_epochal", "status"]) => cluster::status(request).boxed(),
             ("GET" | "HEAD", None, ["_epochal", "live"]) => ready(crate::live(request)).boxed(),

@@ -229,7 +229,7 @@ pub async fn fields(mut request: Request<'_>, expression: Option<&str>, names: &
         Some(json!({"mappings": Json::from_iter(shown)}))
     };
     Ok(Reply::of_read(
-        indexes::descriptions(&mut request, expression, epochal_api::shared::Selection::sparing_closed, None, describe)
+        indexes::descriptions(&mut request, expression, epochal_api::names::Selection::sparing_closed, None, describe)
             .await?,
         |text, _| Reply::new(200, text),
     ))

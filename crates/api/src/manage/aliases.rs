@@ -1,7 +1,7 @@
 //! Adding, removing and listing aliases: `_aliases` and `_alias`.
 
 use super::indexes;
-use super::selection::work_of_matching;
+use crate::names::{self, work_of_matching};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use crate::warnings::Warnings;
@@ -35,19 +35,19 @@ pub async fn change(request: Request<'_>) -> Result<Reply> {
 }
 
 pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Reply> {
-    check_names(indexes::patterns(indexes).chain([name]))?;
+    check_names(names::patterns(indexes).chain([name]))?;
     let alias = parse_alias(name.to_owned(), request.object("alias")?)?;
-    let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone()));
+    let changes = names::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone()));
     submit(request, changes.take(MAX_CHANGES + 1).collect()).await
 }
 
 pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<Reply> {
     request.object("alias")?.finish()?;
-    check_names(indexes::patterns(indexes).chain(indexes::patterns(names)))?;
-    indexes::refuse_exclusions(indexes::patterns(names))?;
+    check_names(names::patterns(indexes).chain(names::patterns(names)))?;
+    names::refuse_exclusions(names::patterns(names))?;
     let remove = |index: &str, name: &str| AliasChange::Remove(index.into(), name.into());
     let changes =
-        indexes::patterns(indexes).flat_map(|index| indexes::patterns(names).map(move |name| remove(index, name)));
+        names::patterns(indexes).flat_map(|index| names::patterns(names).map(move |name| remove(index, name)));
     submit(request, changes.take(MAX_CHANGES + 1).collect()).await
 }
 
@@ -81,7 +81,7 @@ fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
     struct Listed {
         aliases: BTreeMap<String, IgnoredAny>,
     }
-    if listing == b"{}" && !indexes::patterns(names).any(|name| name.contains('*')) {
+    if listing == b"{}" && !names::patterns(names).any(|name| name.contains('*')) {
         return names.split(',').next();
     }
     // An earlier one may have been excluded.
@@ -100,7 +100,7 @@ pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, V
     let meter = meter_of(reader);
     meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
         let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
-        let patterns = Vec::from_iter(indexes::patterns(names).map(|part| (parse(part), part)));
+        let patterns = Vec::from_iter(names::patterns(names).map(|part| (parse(part), part)));
         let mut chosen = BTreeMap::<_, Vec<_>>::new();
         for (alias, index) in reader.aliases() {
             meter.check_time()?;
@@ -177,9 +177,9 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
     let (verb, action) = Object::new("actions", action)?.only()?;
     let mut action = Object::new("alias action", action)?;
     let indexes = take_names(&mut action, "index", "indices")?;
-    indexes::refuse_exclusions(indexes.iter().map(String::as_str))?;
+    names::refuse_exclusions(indexes.iter().map(String::as_str))?;
     if verb == "remove_index" {
-        indexes.iter().try_for_each(|name| indexes::single(name).map(drop))?;
+        indexes.iter().try_for_each(|name| names::single(name).map(drop))?;
         changes.extend(indexes.into_iter().map(AliasChange::DeleteIndex));
         return action.finish();
     }
@@ -195,7 +195,7 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
             );
         }
         "remove" => {
-            indexes::refuse_exclusions(names.iter().map(String::as_str))?;
+            names::refuse_exclusions(names.iter().map(String::as_str))?;
             match action.read("must_exist", json::flag)? {
                 None => changes.extend(pairs.map(|(index, name)| AliasChange::Remove(index, spelt_out(name)))),
                 // Here OpenSearch takes `_all` for the name of an alias.

@@ -1,6 +1,6 @@
 //! `_analyze`, which shows the words that an analyzer makes of a text.
 
-use super::indexes;
+use crate::names;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result};
@@ -29,7 +29,7 @@ pub async fn analyze(mut request: Request<'_>, name: Option<&str>) -> Result<Rep
     request.params.finish()?;
     let read = |reader: Reader| {
         std::future::ready(Ok(
-            indexes::find(&reader, name).and_then(|index| answer(Some(&index.schema), meter_of(&reader)))
+            names::find(&reader, name).and_then(|index| answer(Some(&index.schema), meter_of(&reader)))
         ))
     };
     Ok(Reply::of_read(request.read(options, read).await?, |tokens, _| Reply::ok(&tokens)))

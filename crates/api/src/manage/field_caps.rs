@@ -1,6 +1,6 @@
 //! `_field_caps`: the types of some fields, over several indexes, and what can be done with each.
 
-use super::selection::Selection;
+use crate::names::Selection;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Failure, Result, own_fault};

@@ -1,8 +1,9 @@
 //! Creating, describing and deleting indexes.
 
 use super::definition::{Definition, Draft};
-use super::selection::Selection;
 use super::{aliases, idle_options, settings, templates};
+use crate::names::Selection;
+use crate::names;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_compat::Since;
@@ -10,9 +11,9 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{Read, Reader, Remapped};
+use epochal_gateway::{Read, ReadOptions, Reader, Remapped};
 use epochal_model::{
-    Alias, Error, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind, check_index_name,
+    Alias, AliasChange, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind, check_index_name,
 };
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -29,33 +30,6 @@ pub enum Part {
     All,
     Mappings,
     Settings,
-}
-
-/// Refuses an expression that could stand for several indexes.
-pub fn single(name: &str) -> Result<&str> {
-    if name == "_all" || name.contains([',', '*']) {
-        return Err(Failure::illegal(format!("several indexes in one request are not supported: [{name}]")));
-    }
-    epochal_model::refuse_date_math(name)?;
-    Ok(name)
-}
-
-/// The one index of a name, which must be open.
-pub fn find(reader: &Reader, name: &str) -> Result<Arc<Index>> {
-    reader.open_index(single(name)?).map_err(|error| Failure::from(error).about(name))
-}
-
-/// The parts of an expression such as `shop,old-*`.
-pub fn patterns(expression: &str) -> impl Iterator<Item = &str> {
-    expression.split(',').map(|pattern| if pattern == "_all" { "*" } else { pattern })
-}
-
-/// For a deletion that knows no exclusions, and would take what one was meant to spare.
-pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Result<()> {
-    match patterns.find(|pattern| pattern.starts_with('-')) {
-        Some(exclusion) => Err(Failure::illegal(format!("an exclusion is not supported here: [{exclusion}]"))),
-        None => Ok(()),
-    }
 }
 
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
@@ -157,16 +131,6 @@ pub async fn refuse_unless_applied(request: &Request<'_>, key: Option<Idempotenc
     outcome.map_err(|error| if error == own { failure } else { error.into() })
 }
 
-/// Says which part of an expression was not found, if one was not. The refusal that is kept for a retry has lost that.
-pub fn name_missing_index(failure: Failure, expression: &str) -> Failure {
-    let error = failure.clone().into_error();
-    let parts = patterns(expression).flat_map(|part| [part, part.trim_start_matches('-')]);
-    match parts.chain([expression]).find(|name| Error::no_such_index(name) == error) {
-        Some(name) => failure.about(name),
-        None => failure,
-    }
-}
-
 /// Adds fields to a mapping, or changes what becomes of unknown ones.
 pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let as_sent = &json::parse(&request.required_body()?, request.meter())?;
@@ -213,18 +177,46 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 
-pub async fn delete(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    let may_be_missing = Selection::from_params(&mut request.params)?.ignore_unavailable;
+/// Deletes all of the indexes in one epoch, or none.
+pub async fn delete(mut request: Request<'_>, expression: &str) -> Result<Reply> {
+    let selection = Selection::from_params(&mut request.params)?;
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
-    match request
-        .gateway
-        .delete_index(name, request.key_of_whole()?, request.deadline.left())
-        .await
-        .map_err(Failure::from)
-    {
-        Err(failure) if !(may_be_missing && failure.status == 404) => Err(failure.about(name)),
-        _ => Ok(Reply::ok(&json!({"acknowledged": true}))),
+    let key = request.key_of_whole()?;
+    if names::is_single(expression) {
+        let deleted = request.gateway.delete_index(names::single(expression)?, key, request.deadline.left()).await;
+        match deleted.map_err(Failure::from) {
+            Err(failure) if selection.ignore_unavailable && failure.status == 404 => {}
+            deleted => deleted.map_err(|failure| failure.about(expression))?,
+        }
+    } else {
+        let deleted = Box::pin(delete_several(&request, selection, expression, key)).await;
+        deleted.map_err(|failure| names::name_missing_index(failure, expression))?;
+    }
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+async fn delete_several(
+    request: &Request<'_>,
+    selection: Selection,
+    expression: &str,
+    key: Option<IdempotencyKey>,
+) -> Result<()> {
+    let choose = |reader: &Reader| {
+        let indexes = selection.select_to_delete(reader, expression)?;
+        if indexes.len() > AliasChange::MAX_AT_ONCE {
+            let (most, count) = (AliasChange::MAX_AT_ONCE, indexes.len());
+            return Err(Failure::illegal(format!(
+                "a request deletes at most {most} indexes, and this one names {count}"
+            )));
+        }
+        Ok(Vec::from_iter(indexes.iter().map(|index| AliasChange::DeleteIndex(index.name.clone()))))
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
+    match request.read(options, |reader| std::future::ready(own_fault(choose(&reader)))).await?.value {
+        // It is proposed even if it has nothing to delete, so that a retry under its key spares what is made meanwhile.
+        Ok(deletions) => Ok(request.gateway.change_aliases(deletions, key, request.deadline.left()).await?),
+        Err(failure) => refuse_unless_applied(request, key, failure).await,
     }
 }
 

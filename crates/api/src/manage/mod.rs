@@ -11,6 +11,5 @@ mod idle_options;
 pub mod indexes;
 pub mod orders;
 pub mod scripts;
-pub mod selection;
 pub mod settings;
 pub mod templates;

@@ -1,6 +1,7 @@
 //! An index's settings: reading those that can change, changing them, and showing them.
 
 use super::{definition, indexes};
+use crate::names;
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
@@ -396,7 +397,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
         }
         Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await,
     };
-    changed.map_err(|failure| indexes::name_missing_index(failure, expression.unwrap_or("*")))?;
+    changed.map_err(|failure| names::name_missing_index(failure, expression.unwrap_or("*")))?;
     Ok(names)
 }
 
@@ -440,7 +441,7 @@ pub fn defaults(schema: &Schema) -> Json {
 /// Reads a list of the names of settings, which may have wildcards.
 pub fn patterns(names: &str) -> Result<Vec<Pattern>> {
     Schema::check_settings(names.split(',').count())?;
-    Ok(indexes::patterns(names).map(Pattern::new).collect())
+    Ok(names::patterns(names).map(Pattern::new).collect())
 }
 
 /// Those of an index's settings that fit some patterns, nested again or by their dotted names.

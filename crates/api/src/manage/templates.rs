@@ -1,8 +1,8 @@
 //! Index templates: `_index_template`, and the older `_template`.
 
 use super::definition::{Definition, Draft};
-use super::selection::work_of_matching;
-use super::{aliases, indexes, settings};
+use super::{aliases, settings};
+use crate::names::{self, work_of_matching};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::warnings::Warnings;
@@ -193,7 +193,7 @@ fn show(request: &Request<'_>, kind: TemplateKind, names: &str, templates: &[Arc
 pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
-    indexes::refuse_exclusions(indexes::patterns(names))?;
+    names::refuse_exclusions(names::patterns(names))?;
     let found = Vec::from_iter(fitting(&request, kind, names).await?.iter().map(|template| template.name.clone()));
     let (key, time) = (request.key_of_whole()?, request.deadline.left());
     let outcome = if found.is_empty() && names != "*" {
@@ -213,7 +213,7 @@ async fn fitting(request: &Request<'_>, kind: TemplateKind, names: &str) -> Resu
     let mut templates = request.gateway.templates(request.deadline.left()).await?;
     let work = work_of_matching(names, templates.iter().map(|template| template.name.as_str()));
     request.meter().in_turn(work, || {
-        let patterns = Vec::from_iter(indexes::patterns(names).map(Pattern::new));
+        let patterns = Vec::from_iter(names::patterns(names).map(Pattern::new));
         templates.retain(|template| template.kind == kind && patterns.iter().any(|it| it.fits(&template.name)));
         templates
     })

@@ -6,8 +6,8 @@ use super::inner_hits::InnerHits;
 use super::rescore::Rescorer;
 use super::several::Among;
 use super::{Target, scroll};
-use crate::manage::selection::Selection;
 use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
+use crate::names::Selection;
 use crate::pins;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -75,6 +75,8 @@ pub struct SearchBody {
     pub within: Option<NestedId>,
     /// Whether its matches are to be written, so that a lenient query may leave out none, and their sources are whole.
     pub chooses_writes: bool,
+    /// Whether those writes delete or replace the matches themselves.
+    pub changes_matches: bool,
     /// A list or a pattern leaves out the index of this name, if that was made after this epoch.
     pub leaves_out: Option<(String, epochal_model::Epoch)>,
     /// See [`query::Parts::respelled`]. A deletion of `1.10` must not take `1.1`, though a search for it finds that.
@@ -218,6 +220,7 @@ impl SearchBody {
             scrolls_after: None,
             among: None,
             chooses_writes: false,
+            changes_matches: false,
             leaves_out: None,
             respelled: Arc::default(),
             hides_sort_scores: false,

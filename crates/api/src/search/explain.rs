@@ -72,9 +72,8 @@ pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result
 /// The status, and the answer up to its epoch.
 async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) -> Result<(u16, Vec<u8>)> {
     reader.require_all_documents("[_explain]")?;
-    let (name, index) = (index, reader.open_index(index)?);
-    let narrowed = crate::sight::filter_of_aliases(reader, &index, name)?.map(|filter| reader.narrowed(&index, filter));
-    let reader = narrowed.as_ref().unwrap_or(reader);
+    let resolved = body.resolve(reader, reader.open_index(index)?)?;
+    let (reader, index) = (&*resolved.narrow(reader), resolved.index);
     let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };
     let search = body.plan(&index.schema, meter_of(reader))?.search;
     let by_id =

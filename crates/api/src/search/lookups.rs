@@ -1,5 +1,5 @@
 //! Answers the [lookups](epochal_dsl::lookups) of a search, at its epoch.
-use crate::manage::indexes;
+use crate::names;
 use crate::request::meter_of;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
@@ -49,7 +49,7 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
     if path.len() > 1024 || path.contains('*') {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
-    let index = (name.as_str(), &*indexes::find(reader, &name)?);
+    let index = (name.as_str(), &*names::find(reader, &name)?);
     let is_stored = is_stored && reader.cluster_version() >= ClusterVersion::V10;
     let stored = index.1.schema.find(&path).filter(|(_, field)| is_stored && field.stored).map(|(_, field)| field);
     let includes = stored.map_or_else(|| vec![path.clone()], |field| index.1.schema.paths_into(field));

@@ -27,7 +27,7 @@ mod terminate;
 
 pub mod validate;
 
-use crate::manage::selection::Selection;
+use crate::names::{self, Resolved, Selection};
 use crate::reply::{Reply, needs_bare_errors};
 use crate::request::{Request, meter_of};
 use answer::Answer;
@@ -122,7 +122,7 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
 pub fn count_documents(reader: &Reader, index: Arc<Index>) -> BoxFuture<'_, Result<u64>> {
     Box::pin(async move {
         let body = SearchBody::parse_count(Object::empty("count"), Some(&index.name))?;
-        Ok(run_on(reader, &body, index).await?.total().0)
+        Ok(run_on(reader, &body, Resolved::whole(index)).await?.total().0)
     })
 }
 
@@ -317,6 +317,9 @@ impl SearchBody {
                 if let Some((left_out, after)) = &self.leaves_out {
                     indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
                 }
+                if self.changes_matches {
+                    names::check_exclusions_spare(reader, &indexes, &self.selection.parts_that_count(name))?;
+                }
                 Ok(indexes)
             }),
             Target::Pit(_) => {
@@ -328,10 +331,23 @@ impl SearchBody {
             }
         }
     }
+
+    /// What it searches of one of its indexes.
+    fn resolve(&self, reader: &Reader, index: Arc<Index>) -> Result<Resolved> {
+        match &self.target {
+            Target::Index(expression) => self.selection.resolve(reader, index, expression),
+            Target::Pit(_) => Ok(Resolved::whole(index)),
+        }
+    }
+
+    /// What it searches.
+    fn resolve_all(&self, reader: &Reader) -> Result<Vec<Resolved>> {
+        self.indexes(reader)?.into_iter().map(|index| self.resolve(reader, index)).collect()
+    }
 }
 
 async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
-    match <[_; 1]>::try_from(body.indexes(reader)?) {
+    match <[_; 1]>::try_from(body.resolve_all(reader)?) {
         indexes if body.terminate_after > 0 => terminate::run(reader, body, indexes.ok()).await,
         Ok([index]) => run_on(reader, body, index).await,
         // Boxed, lest every search's future be twice as large.
@@ -341,21 +357,14 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
 
 /// Answers a search of one index. An ordinary one takes just `body.plan`, `searcher.search` and [`fetch`], and the rest
 /// is for its options. It may be run more than once for a request, so it must have no effect but its result.
-fn run_on<'a>(reader: &'a Reader, body: &'a SearchBody, index: Arc<Index>) -> BoxFuture<'a, Result<Answer>> {
+fn run_on<'a>(reader: &'a Reader, body: &'a SearchBody, index: Resolved) -> BoxFuture<'a, Result<Answer>> {
     // Boxed, so that all callers share one copy of its code.
     Box::pin(find_answer(reader, body, index))
 }
 
-async fn find_answer(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
-    let narrowed = match &body.target {
-        // The hits inside another search have its reader.
-        Target::Index(expression) if body.outer.is_none() => {
-            crate::sight::filter_of_aliases(reader, &index, &body.selection.parts_that_count(expression))?
-        }
-        _ => None,
-    };
-    let narrowed = narrowed.map(|filter| Box::new(reader.narrowed(&index, filter)));
-    let reader = narrowed.as_deref().unwrap_or(reader);
+async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> Result<Answer> {
+    let reader = &*resolved.narrow(reader);
+    let index = resolved.index;
     if body.explain {
         reader.require_all_documents("[explain]")?;
     }

@@ -4,6 +4,7 @@ use super::answer::Answer;
 use super::body::{Outer, SearchBody};
 use super::profile::Searcher;
 use super::run_on;
+use crate::names::Resolved;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
@@ -218,7 +219,8 @@ impl<'a> Narrower<'a> {
                 let mut narrowed = body.inside(outer.clone(), self.narrow(among.as_ref().unwrap_or(scope)).await?);
                 narrowed.total_as_number = self.searcher.total_as_number;
                 narrowed.count_up_to = narrowed.count_up_to.filter(|_| scope.count.is_none());
-                let mut answer = run_on(self.searcher.reader, &narrowed, self.index.clone()).await?;
+                // The reader keeps to the filter of an alias already.
+                let mut answer = run_on(self.searcher.reader, &narrowed, Resolved::whole(self.index.clone())).await?;
                 answer.found.total = scope.count.map_or(answer.found.total, Total::Exactly);
                 // Every other match comes after all of the leaders, so a full page of them is the right one.
                 if leaders.take().is_none_or(|(_, size)| answer.found.hits.len() == size) {

@@ -6,7 +6,7 @@
 use super::answer::Answer;
 use super::body::SearchBody;
 use super::{Target, run_on, several, take_common_params};
-use crate::manage::selection::Selection;
+use crate::names::{Resolved, Selection};
 use crate::pins;
 use crate::reply::{Reply, sends_scroll_ids_in_urls};
 use crate::request::{Request, meter_of};
@@ -270,17 +270,13 @@ fn ended() -> Error {
 
 async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
     let is_first = cursor.total.is_none();
-    let indexes = if is_first { body.indexes(reader)? } else { Vec::new() };
+    let indexes = if is_first { body.resolve_all(reader)? } else { Vec::new() };
     if is_first {
-        cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
-        if let Target::Index(names) = &body.target {
-            let names = body.selection.parts_that_count(names);
-            for index in &indexes {
-                if crate::sight::filter_of_aliases(reader, index, &names)?.is_some() {
-                    cursor.names = Some(names.into());
-                    break;
-                }
-            }
+        cursor.indexes = indexes.iter().rev().map(|it| it.index.id.0).collect();
+        if let Target::Index(names) = &body.target
+            && indexes.iter().any(Resolved::is_filtered)
+        {
+            cursor.names = Some(body.selection.parts_that_count(names).into());
         }
         if indexes.len() > 1 {
             body.check_scroll_of_several()?;
@@ -306,7 +302,7 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         meter_of(reader).check_time()?;
         let room = body.size() - taken;
         let of_part = body.for_scroll(cursor.after.take(), room, cursor.total.is_none());
-        let part = run_on(reader, &of_part, index.clone()).await?;
+        let part = run_on(reader, &of_part, body.resolve(reader, index.clone())?).await?;
         cursor.total.get_or_insert(part.total().0);
         cursor.after = part.found.hits.last().map(|hit| hit.sort.to_vec());
         if part.found.hits.len() < room {
@@ -326,7 +322,7 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
     Ok((answer, cursor))
 }
 
-async fn count(reader: &Reader, body: &SearchBody, indexes: &[Arc<Index>]) -> Result<u64> {
+async fn count(reader: &Reader, body: &SearchBody, indexes: &[Resolved]) -> Result<u64> {
     let mut total = 0;
     for index in indexes {
         total += run_on(reader, &body.for_count(), index.clone()).await?.total().0;

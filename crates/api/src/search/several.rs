@@ -5,6 +5,7 @@ use super::answer::Answer;
 use super::body::SearchBody;
 use super::rescore::Rescorer;
 use super::run_on;
+use crate::names::Resolved;
 use crate::request::meter_of;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
@@ -83,7 +84,8 @@ pub async fn scoring_reader<'a>(
     Ok(Cow::Owned(reader.scoring_by(statistics)))
 }
 
-pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
+pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) -> Result<Answer> {
+    let indexes = Vec::from_iter(resolved.iter().map(|it| it.index.clone()));
     let meter = meter_of(reader);
     let (from, mut of_each) = body.for_each_index(&indexes, meter)?;
     let reader = &*scoring_reader(reader, &of_each, &indexes).await?;
@@ -92,7 +94,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     if let Some(merger) = &mut merger {
         while merger.has_choice() {
             let (counting, mut parts) = (of_each.with_size(0).with_aggregations(merger.request()?), Vec::new());
-            for index in &indexes {
+            for index in &resolved {
                 parts.extend(text_of(&run_on(reader, &counting, index.clone()).await?.aggregations));
             }
             merge(&parts, meter.on(&meter.account.part()), |parts| merger.choose(parts))?;
@@ -103,7 +105,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let mut is_more = false;
     let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
     let mut max_score = None;
-    for (origin, index) in indexes.iter().enumerate() {
+    for (origin, index) in resolved.iter().enumerate() {
         let Answer { found, documents, highlights, extras, order, aggregations, .. } =
             run_on(reader, &of_each, index.clone()).await?;
         orders.push(order);
@@ -125,7 +127,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     if let Some(merger) = merger.as_mut().filter(|merger| merger.has_histogram())
         && let Some(gaps) = merge(&parts, meter.on(&meter.account.part()), |parts| merger.find_gaps(parts))?
     {
-        let empty = run_on(reader, &of_each.with_size(0).with_aggregations(gaps), indexes[0].clone()).await?;
+        let empty = run_on(reader, &of_each.with_size(0).with_aggregations(gaps), resolved[0].clone()).await?;
         merge(text_of(&empty.aggregations).as_slice(), meter, |answers| {
             answers.iter().for_each(|answer| merger.fill_gaps(answer));
             Ok(())

@@ -2,17 +2,17 @@
 
 use super::answer::Answer;
 use super::body::SearchBody;
+use crate::names::Resolved;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::Reader;
-use epochal_model::{Index, Total};
+use epochal_model::Total;
 use futures::future::BoxFuture;
-use std::sync::Arc;
 
 /// Boxed, lest every search's future be twice as large.
 pub fn run<'a>(
     reader: &'a Reader,
     body: &'a SearchBody,
-    index: Option<[Arc<Index>; 1]>,
+    index: Option<[Resolved; 1]>,
 ) -> BoxFuture<'a, Result<Answer>> {
     Box::pin(async move {
         let [index] = index.ok_or_else(|| Failure::illegal("[terminate_after] needs exactly one index"))?;

@@ -1,7 +1,7 @@
 //! `_validate/query`: whether a query fits the mappings of some indexes. It is compiled, and not run.
 
 use super::body::SearchBody;
-use crate::manage::selection::Selection;
+use crate::names::Selection;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_dsl::failure::{Result, own_fault};

@@ -10,7 +10,7 @@ fn what_is_not_supported_is_refused_by_name() {
         ("PUT", "/shop/_mapping", r#"{"_size":{"enabled":true}}"#, "[_size]"),
         ("GET", "/shop,other/_doc/1", "", "several indexes"),
         ("GET", "/shop*/_search?expand_wildcards=frozen", "", "[frozen]"),
-        ("DELETE", "/*", "", "several indexes"),
+        ("PUT", "/*/_mapping", "{}", "several indexes"),
         ("GET", "/shop/_search?df=title", "", "[df]"),
         ("GET", "/shop/_search?scroll=soon", "", "[scroll]"),
         ("GET", "/shop/_search?min_epoch=soon", "", "[min_epoch]"),

@@ -22,6 +22,7 @@ mod listings;
 mod live;
 mod mappings;
 mod multiplying;
+mod names;
 mod nested;
 mod no_room;
 mod omissions;

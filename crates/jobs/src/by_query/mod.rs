@@ -5,9 +5,10 @@ mod run;
 mod script;
 
 use crate::Jobs;
+use epochal_api::names::Selection;
 use epochal_api::request::Request;
 use epochal_api::route::segments;
-use epochal_api::shared::{SearchBody, Selection};
+use epochal_api::shared::SearchBody;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::json_tree;
@@ -166,6 +167,7 @@ impl Plan {
         search.bytes = request.account.charged();
         search.selection = selection;
         search.chooses_writes = true;
+        search.changes_matches = !matches!(task, Task::Copy(_));
         search.respelled = in_proportion_to(10 * request.body.len(), || json_tree::respelled(&request.body)).into();
         if matches!(task, Task::Copy(_)) && search.source == SourceFilter::Nothing {
             return Err(Failure::invalid("_source:false is not supported in this context"));

@@ -137,7 +137,7 @@ impl Job for LiveReindex {
         let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
         let options = || ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
         let define = |reader: Reader| {
-            let source = epochal_api::sight::whole_index(&reader, &this.source)?;
+            let source = epochal_api::names::whole_index(&reader, &this.source)?;
             let like = this.lacks_destination(&reader, &source, first_seen)?.then(|| source.clone());
             // An earlier copy of this request may have made the destination, by the definition of its own time.
             let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());

@@ -1,14 +1,16 @@
 //! Which indexes an expression such as `shop,old-*,-old-7` stands for.
 
-use super::indexes::{find, patterns};
+use super::expression::{Part, find, parts, patterns, work_of_matching};
+use super::resolved::{Resolved, check_exclusions_spare};
 use crate::request::meter_of;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::Params;
 use epochal_gateway::Reader;
-use epochal_model::{Error, FillToken, Index, IndexId, Pattern};
+use epochal_model::{Error, FillToken, Index, IndexId};
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const MAX_PATTERNS: usize = 1024;
@@ -25,6 +27,8 @@ pub struct Selection {
     expands_wildcards: bool,
     /// Whether they stand for closed ones, if the request has said.
     expands_to_closed: Option<bool>,
+    /// Whether only the indexes' own names count.
+    ignores_aliases: bool,
 }
 
 impl Default for Selection {
@@ -34,11 +38,13 @@ impl Default for Selection {
             allow_no_indices: true,
             expands_wildcards: true,
             expands_to_closed: None,
+            ignores_aliases: false,
         }
     }
 }
 
 impl Selection {
+    /// Takes the options of a URL.
     pub fn from_params(params: &mut Params<'_>) -> Result<Selection> {
         let mut options = Object::empty("indices options");
         for name in OPTIONS {
@@ -49,6 +55,7 @@ impl Selection {
         Selection::default().overridden_by(&mut options)
     }
 
+    /// Takes those of a body, which go before its own.
     pub fn overridden_by(self, options: &mut Object) -> Result<Selection> {
         options.read("ignore_throttled", json::flag)?;
         let states = options.read("expand_wildcards", json::strings)?;
@@ -59,6 +66,7 @@ impl Selection {
                 .as_deref()
                 .map_or(Ok(self.expands_wildcards), |states| includes("open", states))?,
             expands_to_closed: states.map(|states| includes("closed", &states)).transpose()?.or(self.expands_to_closed),
+            ..self
         })
     }
 
@@ -83,6 +91,17 @@ impl Selection {
             reader.check_open(index).map_err(|error| Failure::from(error).about(&index.name))?;
         }
         if indexes.is_empty() && !self.allow_no_indices { Err(missing(expression)) } else { Ok(indexes) }
+    }
+
+    /// What an expression finds of one of the indexes that it stands for.
+    pub fn resolve(self, reader: &Reader, index: Arc<Index>, expression: &str) -> Result<Resolved> {
+        Resolved::new(reader, index, &self.parts_that_count(expression))
+    }
+
+    /// For a request that deletes the indexes themselves. An alias stands for none of them.
+    pub fn select_to_delete(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
+        let indexes = Selection { ignores_aliases: true, ..self }.select(reader, expression)?;
+        check_exclusions_spare(reader, &indexes, expression).map(|()| indexes)
     }
 
     /// Fails if a name or a pattern that a search mentions, beside those that it searches, may not stand for nothing and does.
@@ -116,23 +135,27 @@ impl Selection {
             true => self.expands_to_closed.unwrap_or(true),
             false => self.expands_wildcards,
         };
-        let mut chosen = BTreeSet::new();
-        let mut has_met_wildcard = false;
-        for part in patterns(expression) {
+        // An alias that is given by its whole name stands apart until the end, so only an exclusion of that name takes it back.
+        let keeps_aliases = reader.cluster_version() >= ClusterVersion::V10;
+        let (mut chosen, mut by_alias) = (BTreeSet::new(), BTreeMap::new());
+        for Part { name, pattern, is_wildcard, is_exclusion } in parts(expression) {
             meter_of(reader).check_time()?;
-            let excluded = part.strip_prefix('-').filter(|_| has_met_wildcard);
-            let is_wildcard = part.contains('*');
-            has_met_wildcard |= is_wildcard;
-            let name = excluded.unwrap_or(part);
-            let pattern = Pattern::new(name);
             let fits = |name: &str| pattern.fits(name);
             let named = indexes
                 .iter()
                 .filter(|index| fits(&index.name) && !(is_wildcard && reader.is_hidden(index)))
                 .map(|index| index.id);
             let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name));
+            let mut aliased = BTreeSet::from_iter(aliased.map(|(_, id)| id));
+            let is_alias = !is_wildcard && !aliased.is_empty();
+            if self.ignores_aliases && is_alias {
+                return Err(Failure::illegal(format!(
+                    "The provided expression [{name}] matches an alias, specify the corresponding concrete indices instead."
+                )));
+            }
+            aliased.retain(|_| !self.ignores_aliases);
             let filled = FillToken::parse(name).and_then(|_| reader.index(name).ok()).map(|index| index.id);
-            let mut ids = BTreeSet::from_iter(named.chain(aliased.map(|(_, id)| id)).chain(filled));
+            let mut ids = BTreeSet::from_iter(named.chain(aliased).chain(filled));
             // As in OpenSearch, it is enough that a wildcard fits a closed index which it passes over.
             let fits_any = !ids.is_empty() && self.expands_wildcards;
             ids.retain(|id| !is_wildcard || expands_to(id));
@@ -142,27 +165,21 @@ impl Selection {
             } else if ids.is_empty() && !is_wildcard && !self.ignore_unavailable {
                 // This tells an index that is missing from one that a gateway in the minority has not heard of.
                 find(reader, name)?;
-            } else if excluded.is_some() {
+            } else if is_alias && keeps_aliases {
+                by_alias.insert(name, if is_exclusion { BTreeSet::new() } else { ids });
+            } else if is_exclusion {
                 chosen.retain(|id| !ids.contains(id));
             } else {
                 chosen.extend(ids);
             }
         }
+        chosen.extend(by_alias.into_values().flatten());
         indexes.retain(|index| chosen.contains(&index.id));
         if indexes.is_empty() && !self.allow_no_indices {
             return Err(missing(expression));
         }
         Ok(indexes)
     }
-}
-
-/// Trying each part of an expression on each of some names is like scanning so many bytes.
-pub fn work_of_matching<'a>(expression: &str, names: impl Iterator<Item = &'a str>) -> usize {
-    const WORK_FOR_A_NAME: usize = 8;
-    const NANOS_FOR_A_BYTE: usize = 2;
-    let (count, bytes) = names.fold((0, 0), |(count, bytes), name| (count + 1, bytes + name.len()));
-    let of_part = |part| WORK_FOR_A_NAME * count + Pattern::new(part).search_cost(count, bytes) / NANOS_FOR_A_BYTE;
-    patterns(expression).map(of_part).sum()
 }
 
 fn missing(name: &str) -> Failure {
