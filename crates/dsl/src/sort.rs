@@ -340,6 +340,8 @@ impl Level {
             FieldKind::UnsignedLong if is_rounded_from(u64::MAX.into(), json) => i64::MAX,
             // The stand-ins are neither booleans nor dates, and a sum of integers may be none.
             FieldKind::Boolean | FieldKind::Date | FieldKind::Integer if json.is_i64() => json.as_i64()?,
+            // Some clients send all values of a cursor back as strings.
+            FieldKind::Boolean | FieldKind::Integer if quoted_integer(json).is_some() => quoted_integer(json)?,
             FieldKind::Date if json.is_string() => {
                 DateReader::in_utc(self.date_format.as_deref(), meter).read(json, End::First).ok()?
             }
@@ -347,6 +349,10 @@ impl Level {
         };
         Some((!can_be_missing || Some(number) != self.stand_in).then_some(Value::Number(number)))
     }
+}
+
+fn quoted_integer(json: &Json) -> Option<i64> {
+    json.as_str()?.parse().ok()
 }
 
 /// JavaScript reads every number as a double, and so sends an end of a `long`'s range back as one just beyond it.
