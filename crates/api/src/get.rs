@@ -125,7 +125,6 @@ pub async fn source(request: Request<'_>, index: &str, id: &str) -> Result<Reply
 }
 
 async fn read_one(mut request: Request<'_>, index: &str, id: &str) -> Result<Read<Result<Found>>> {
-    request.refuse_if_match()?;
     // A read wants the very version that it names, however that was numbered.
     VersionType::take(&mut request.params)?;
     let wishes = Wishes { version: request.params.number("version")?, ..take_params(&mut request)? };

@@ -159,14 +159,6 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
-    /// Refuses the header that OpenSearch takes for a `version`.
-    pub fn refuse_if_match(&self) -> Result<()> {
-        if self.headers.contains_key(hyper::header::IF_MATCH) {
-            return Err(Failure::illegal("the header [If-Match] is not supported; use [if_seq_no] or [version]"));
-        }
-        Ok(())
-    }
-
     /// The `Idempotency-Key`, bound to the parts that say what the request means.
     pub fn idempotency_key(&self, meaning: &[&[u8]]) -> Result<Option<IdempotencyKey>> {
         let mut keys = self.headers.get_all("idempotency-key").iter();

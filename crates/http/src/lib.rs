@@ -9,6 +9,7 @@ mod access;
 mod aside;
 mod body;
 mod browser;
+mod conditions;
 mod connections;
 mod dating;
 mod escaping;

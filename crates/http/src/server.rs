@@ -288,6 +288,8 @@ impl Server {
             return Err(Failure::illegal("a request's URL must not contain [#]; write it as [%23]"));
         }
         self.check_cluster(&head)?;
+        let is_read = is_read(&head.method, work);
+        crate::conditions::check(&head.headers, is_read)?;
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = params?;
         *pretty = params.flag("pretty")?.unwrap_or(false);
@@ -303,7 +305,6 @@ impl Server {
         }
         let is_restore = head.method == Method::POST && head.uri.path().starts_with("/_epochal/restore/");
         let (budget, payer) = if is_restore { (&self.restore_budget, KeyId::ANYONE) } else { (&self.budget, key) };
-        let is_read = is_read(&head.method, work);
         let has_body = !upload.is_empty();
         // A retry has been sent in time if its last byte has, however long it has been held up since.
         let mut sent = line.dates.of_last_read();

@@ -191,7 +191,6 @@ fn unforeseen_bytes(outcome: &WriteOutcome) -> usize {
 /// Also tells whether a refresh is demanded, which the result confirms. Every write waits until it is durable on a
 /// majority and visible, whatever it asks for.
 fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
-    request.refuse_if_match()?;
     request.take_active_shards()?;
     let params = &mut request.params;
     let is_forced = params.parsed("refresh", &"true, false or wait_for", |refresh| match refresh {

@@ -25,6 +25,16 @@ fn no_condition_of_a_write_is_dropped_in_silence() {
     for reply in [conditional.put("/shop/_doc/1", json!({})), conditional.get("/shop/_doc/1")] {
         refused(reply, 400, "illegal_argument_exception", "If-Match");
     }
+    for header in ["If-None-Match", "If-Unmodified-Since", "If-Modified-Since", "If-Range", "Content-Range"] {
+        let conditional = client.with_header(header, "7");
+        let bulk = conditional.post_lines("/shop/_bulk", [json!({"index": {}}), json!({})]);
+        for reply in [conditional.put("/shop/_doc/1", json!({})), bulk, conditional.delete("/shop")] {
+            refused(reply, 400, "illegal_argument_exception", header);
+        }
+    }
+    // A cache may ask whether an answer has changed, and is always given it whole.
+    client.with_header("If-None-Match", "\"7\"").get("/shop/_count").ok();
+    refused(client.with_header("If-None-Match", "*").get("/shop/_doc/1"), 400, "illegal_argument_exception", "If-None");
     assert_eq!(count(&client), 0);
     for path in ["/shop/_doc", "/shop/_update_by_query"] {
         let write = |copies| client.post(&format!("{path}?wait_for_active_shards={copies}"), json!({}));
