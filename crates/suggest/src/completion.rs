@@ -4,6 +4,7 @@
 //! candidates, each with a bound on its score, and their sources tell which of their inputs are meant.
 use crate::beginnings::beginnings;
 use crate::{Corpus, Describe, analyzer_in, count_in, number_in, room_for, score_of};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::{Quoted, emit, separated};
@@ -79,7 +80,9 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, descri
     if size > MAX_SIZE {
         return Err(Failure::illegal(format!("[completion] is limited to {MAX_SIZE} suggestions")));
     }
-    count_in(&mut options, "shard_size", 1, 1)?;
+    // An index is like one of OpenSearch's that has one shard.
+    let of_shard = count_in(&mut options, "shard_size", size, 1)?;
+    let size = if meter.cluster_version >= ClusterVersion::V10 { size.min(of_shard) } else { size };
     let skips_duplicates = options.read("skip_duplicates", json::flag)?.unwrap_or(false);
     let contexts = parse_contexts(field, options.take("contexts"))?;
     let fuzzy = options.take("fuzzy").filter(|fuzzy| json::as_flag(fuzzy) != Some(false));

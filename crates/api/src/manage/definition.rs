@@ -52,6 +52,11 @@ impl Draft {
         })
     }
 
+    /// Refuses what only earlier releases took.
+    pub fn check_as_new(&self) -> Result<()> {
+        self.mappings.as_ref().map_or(Ok(()), idle_options::check)
+    }
+
     /// Adds what a template says, where this says nothing.
     pub fn fill_from(&mut self, mut template: Draft, kind: TemplateKind) -> Result<()> {
         template.settings.append(&mut self.settings);
@@ -174,7 +179,9 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
     let warnings = Warnings::default();
     let read = || {
         let mut body = Object::new("create index", body)?;
-        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, AnalysisRules::V8, &warnings)?;
+        let draft = Draft::take(&mut body)?;
+        draft.check_as_new()?;
+        let Definition { aliases, .. } = draft.finish(COPIES, AnalysisRules::V8, &warnings)?;
         aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
         body.finish()
     };

@@ -1,6 +1,7 @@
 //! The options of a mapping that have no effect here. They are taken out before it is read, and are not kept.
 
 use crate::warnings::Warnings;
+use epochal_dsl::failure::{Failure, Result};
 use serde_json::{Map, Value as Json};
 
 /// Of a field. They say what Lucene is to prepare in order to be quick, or are notes for people.
@@ -41,6 +42,24 @@ pub struct Context<'a> {
     pub is_from_old_template: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
+}
+
+/// Refuses those that would change a score in OpenSearch. It is only for what a client sends now, since the templates and
+/// backups of earlier releases may have them.
+pub fn check(mappings: &Json) -> Result<()> {
+    let is_keyword = mappings["type"] == "keyword";
+    for (option, value) in [("norms", "true"), ("index_options", "freqs")] {
+        if is_keyword && text_of(&mappings[option]) == value {
+            let reason = format!(
+                "[{option}] set to [{value}] is not supported for a keyword; leave it out, \
+                 and a field's other values will not count in the score of a fuzzy query"
+            );
+            return Err(Failure::bad_request("mapper_parsing_exception", reason));
+        }
+    }
+    let templates = mappings["dynamic_templates"].as_array().into_iter().flatten().filter_map(Json::as_object);
+    let fields = ["properties", "fields"].into_iter().filter_map(|key| mappings[key].as_object()).flat_map(Map::values);
+    templates.flat_map(Map::values).map(|template| &template["mapping"]).chain(fields).try_for_each(check)
 }
 
 /// Whatever has the wrong shape is left for the mapping's reader to refuse.

@@ -2,8 +2,7 @@
 
 use super::definition::{Definition, Draft};
 use super::{aliases, idle_options, settings, templates};
-use crate::names::Selection;
-use crate::names;
+use crate::names::{self, Selection};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
 use epochal_compat::Since;
@@ -48,6 +47,9 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
+    if !draft.is_restored {
+        draft.check_as_new()?;
+    }
     let rules = request.gateway.analysis_rules();
     let Request { gateway, deadline, .. } = request;
     let definition = async {
@@ -113,6 +115,7 @@ async fn define_like(request: &Request<'_>, differences: Option<Json>, original:
     let like = super::backup::request_for(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
+    draft.check_as_new()?;
     like.settings.remove(settings::ANALYSIS_RULES);
     like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
@@ -141,6 +144,9 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let is_restoring = request.is_restoring();
+    if !is_restoring {
+        idle_options::check(as_sent)?;
+    }
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
         idle_options::remove(

@@ -64,6 +64,8 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
             keep_what_was_not_saved(&mut draft, &draft_of(request, &present)?);
         }
         draft = as_it_was_taken(draft, request.gateway.copies(), rules);
+    } else {
+        draft.check_as_new()?;
     }
     let Definition { sharding, schema, aliases, common_filters } =
         draft.finish(request.gateway.copies(), rules, request.warnings)?;

@@ -38,7 +38,7 @@ impl Compiler<'_> {
     pub(super) fn multi_match(&mut self, options: &mut Object) -> Result<Query> {
         let names = options.read("fields", json::strings)?.unwrap_or_default();
         let (manner, fields) = self.fields_of_type(&names, options)?;
-        let wanted = Wanted::parse(manner, options)?;
+        let wanted = self.wanted(manner, options)?;
         Ok(self.in_fields(&fields, &wanted)?.unwrap_or(NO_CHOICE))
     }
 

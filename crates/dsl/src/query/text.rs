@@ -4,6 +4,7 @@ use super::leaves::Searched;
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Stretch, Symbol, Variety};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
@@ -77,9 +78,22 @@ impl<'a> Compiler<'a> {
         analyzer.ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))
     }
 
+    /// The options that `match` and `multi_match` share.
+    pub(super) fn wanted(&self, manner: Manner, options: &mut Object) -> Result<Wanted> {
+        let mut wanted = Wanted::parse(manner, options)?;
+        // Its number takes the place of `max_expansions`.
+        if let Some(words) = options.choice("fuzzy_rewrite", &[("top_terms_blended_freqs_50", 50)])?
+            && let Some(fuzziness) = &mut wanted.fuzziness
+            && self.meter.cluster_version >= ClusterVersion::V10
+        {
+            fuzziness.max_words = words;
+        }
+        Ok(wanted)
+    }
+
     pub(super) fn full_text(&mut self, manner: Manner, name: &str, options: &mut Object) -> Result<Query> {
         let is_lenient = options.read("lenient", json::flag)?.unwrap_or(false);
-        let query = self.in_field(name, &Wanted { is_lenient, ..Wanted::parse(manner, options)? });
+        let query = self.in_field(name, &Wanted { is_lenient, ..self.wanted(manner, options)? });
         self.forgiven(query, is_lenient)
     }
 
@@ -487,7 +501,6 @@ impl Wanted {
             return Err(Failure::malformed("[fuzziness] is not allowed in a phrase"));
         }
         let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "fuzzy_transpositions", options)?;
-        options.choice("fuzzy_rewrite", &[("top_terms_blended_freqs_50", ())])?;
         Ok(Wanted {
             manner,
             value: options.require("query")?,

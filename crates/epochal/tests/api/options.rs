@@ -185,3 +185,38 @@ fn filter_path_keeps_the_order_of_keyed_buckets() {
     let buckets = answer["aggregations"]["prices"]["buckets"].as_object().unwrap();
     assert_eq!(Vec::from_iter(buckets.keys()), ["50.0-100.0", "100.0-*"]);
 }
+
+#[test]
+fn options_that_change_an_answer_in_opensearch_are_obeyed_or_refused() {
+    let server = Server::start();
+    let client = server.client();
+    let properties = json!({"word": {"type": "text"}, "hint": {"type": "completion"}});
+    client.put("/words", json!({"mappings": {"properties": properties}})).ok();
+    let words = ["cat", "cab", "can", "cap"].into_iter();
+    client
+        .post_lines("/words/_bulk", words.flat_map(|it| [json!({"index": {}}), json!({"word": it, "hint": it})]))
+        .ok();
+
+    let mut fuzzy = json!({"query": "cat", "fuzziness": 1, "max_expansions": 2});
+    let found = |options: &Value| {
+        hits(&client.post("/words/_search", json!({"query": {"match": {"word": options}}})).ok()).len()
+    };
+    assert_eq!(found(&fuzzy), 2);
+    fuzzy["fuzzy_rewrite"] = "top_terms_blended_freqs_50".into();
+    assert_eq!(found(&fuzzy), 4);
+
+    let suggest = json!({"a": {"prefix": "ca", "completion": {"field": "hint", "size": 3, "shard_size": 2}}});
+    let answer = client.post("/words/_search", json!({"suggest": suggest})).ok();
+    assert_eq!(answer["suggest"]["a"][0]["options"].as_array().unwrap().len(), 2);
+
+    for (option, value) in [("norms", json!(true)), ("index_options", json!("freqs"))] {
+        let mappings =
+            json!({"properties": {"a": {"type": "text", "fields": {"raw": {"type": "keyword", option: value}}}}});
+        let template = json!({"index_patterns": ["new"], "mappings": mappings});
+        for (path, body) in
+            [("/new", json!({"mappings": mappings})), ("/words/_mapping", mappings), ("/_template/t", template)]
+        {
+            refused(client.put(path, body), 400, "mapper_parsing_exception", option);
+        }
+    }
+}
