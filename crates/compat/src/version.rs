@@ -70,11 +70,6 @@ impl Supported {
         };
         Err(format!("{what} is at cluster version {version}, and this node's build, which supports {self}, {cure}"))
     }
-
-    /// Like [`Supported::check`], for what is in a log. That may go back beyond the oldest version at which a node can join.
-    pub fn check_replay(self, what: &str, version: ClusterVersion) -> Result<(), String> {
-        Supported { oldest: ClusterVersion::FIRST, ..self }.check(what, version)
-    }
 }
 
 impl Default for Supported {

@@ -34,6 +34,7 @@ mod wire;
 
 pub use context::{Config, Obstacle, Standing};
 pub use machine::{ProposeError, StateMachine};
+pub use remains::beginning_of_log;
 pub use seating::Seating;
 pub use tenure::{Tenure, Tenures};
 pub use tuning::VACATE_AFTER;

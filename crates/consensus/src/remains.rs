@@ -2,7 +2,9 @@
 
 use std::io;
 
+use bytes::Bytes;
 use epochal_platform::{Dir, Stretch, Wal, is_damage};
+use serde::de::DeserializeOwned;
 
 use crate::disk::{DIR, IMAGE_FILE, LOG_DIR, Record, Saved};
 use crate::image::{Entry, Image, Position};
@@ -32,6 +34,18 @@ impl Remains {
         let fragments = if is_whole { Vec::new() } else { stretches.iter().flat_map(fragments_of).collect() };
         Ok(Remains { image, fragments })
     }
+}
+
+/// Where a replay of a replica's log would begin: its snapshot, or all of its commands if it has none. It changes nothing. Blocks.
+pub fn beginning_of_log<C: DeserializeOwned>(root: &Dir) -> io::Result<(Vec<Bytes>, Vec<C>)> {
+    Ok(match root.existing_subdir(DIR).load::<Saved>(IMAGE_FILE)? {
+        None => Default::default(),
+        Some(Saved { image, .. }) if image.snapshot().last.index > 0 => (image.snapshot().state.clone(), Vec::new()),
+        Some(saved) => {
+            let stretches = Wal::salvage(&root.existing_subdir(DIR).existing_subdir(LOG_DIR))?;
+            (Vec::new(), replay(saved, &stretches).0.commands().collect())
+        }
+    })
 }
 
 /// Goes as far as the records follow each other, and tells whether that is to their end.

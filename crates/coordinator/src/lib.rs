@@ -14,6 +14,7 @@ mod catalog;
 mod client;
 mod growth;
 mod job;
+mod leftovers;
 mod messages;
 mod proposal;
 mod revision;
@@ -34,6 +35,7 @@ pub use job::{
     Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
     NewJob, RunId, Switch,
 };
+pub use leftovers::{Leftover, leftovers_in};
 pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,

@@ -16,6 +16,7 @@ mod memory;
 mod migrate;
 mod node;
 mod nodes;
+mod prepare;
 mod security;
 mod settings;
 mod status;
@@ -70,6 +71,8 @@ enum Command {
     Salvage(backup::salvage::Options),
     /// Make a new directory from that of a stopped node or cluster which is too old for this build
     Migrate(migrate::Options),
+    /// Have the last release, while it runs, get rid of what this build cannot take over from earlier ones
+    PrepareUpgrade(prepare::Options),
 }
 
 fn main() -> ExitCode {
@@ -109,5 +112,6 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(options) => backup::restore::run(&options),
         Command::Salvage(options) => backup::salvage::run(&options),
         Command::Migrate(options) => migrate::run(&options),
+        Command::PrepareUpgrade(options) => prepare::run(&options),
     }
 }

@@ -5,7 +5,10 @@
 //! incarnation ends when the disk fails, and the next begins a moment later, so a node recovers by itself once there is
 //! room. Before it comes to that, [`space`] has the cluster refuse writes.
 
+mod leftovers;
 mod space;
+
+pub use leftovers::{Leftovers, check_directory};
 
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Client, Coordinator, Founding, Remains, Seat};
@@ -105,6 +108,8 @@ impl Node {
         let Config { member, listen, seeds, found, without, takes_back } = config;
         let seat = check_seeds(&member, &seeds)?;
         let absent = without.as_ref().map(|it| place_of_absent(&it.seed, &seeds)).transpose()?;
+        let dir = host.dir();
+        host.blocking(move || check_directory(&dir)).await?;
         let identity = read_identity(host, &member.name).await?;
         let cluster = match &identity {
             Some(identity) => Some(identity.cluster),

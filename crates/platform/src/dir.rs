@@ -77,6 +77,16 @@ impl Dir {
         Ok(Dir::new(self.disk.clone(), &self.path.join(name)))
     }
 
+    /// A directory in this one, which is not made if it is missing.
+    pub fn existing_subdir(&self, name: &str) -> Dir {
+        Dir::new(self.disk.clone(), &self.path.join(name))
+    }
+
+    /// A real directory in which nothing can be changed through this. It takes no lock, so a node may be changing it.
+    pub fn glance(path: &Path) -> io::Result<Dir> {
+        Ok(Dir::new(Arc::new(crate::real::ReadOnlyDisk::unlocked(path)?), path))
+    }
+
     /// Removes a directory in this one, if it is there, with all that is in it. A crash may leave any part of it.
     pub fn remove_subdir(&self, name: &str) -> io::Result<()> {
         self.at(name, |path| self.disk.remove_dir(path))

@@ -21,6 +21,7 @@ mod group;
 mod home;
 mod jobs;
 mod keeper;
+mod leftovers;
 mod messages;
 mod node;
 pub mod offline;
@@ -29,4 +30,5 @@ mod replica;
 mod tuning;
 
 pub use home::distrust_replicas;
+pub use leftovers::leftovers_in;
 pub use node::{Replicas, Stopped};

@@ -66,7 +66,7 @@ pub(crate) struct Progress {
 impl Replica {
     /// A node that has been replaced may still be running, with a build that would apply newer epochs by older rules.
     pub fn check_version(&self, head: &EpochHead) -> io::Result<()> {
-        let checked = self.host.versions().check_replay("the epoch", head.cluster_version.0);
+        let checked = self.host.versions().check("the epoch", head.cluster_version.0);
         checked.map_err(|reason| io::Error::new(io::ErrorKind::Unsupported, reason))
     }
 

@@ -146,6 +146,11 @@ impl Runner {
 
     /// Reads the parameters.
     pub fn new(script: Arc<SearchScript>) -> Result<Runner, Error> {
+        if !script.has_rules_of_9.0 {
+            let reason =
+                "this point in time is from before the last upgrade, and its scripts cannot be run; open another";
+            return Err(ErrorKind::Script.because(reason));
+        }
         let program = compile(&script.source)?;
         let mut heap = Heap::new(&program.text, script.params.len(), MAX_RUN_COST);
         let params = heap.read_json(script.params.as_bytes()).map_err(|fault| fault.into_error("runtime", ""))?;

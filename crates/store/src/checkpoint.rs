@@ -249,6 +249,11 @@ pub fn lacks_manifest(dir: &Dir) -> io::Result<bool> {
     Ok(!names.is_empty() && !names.iter().any(|name| name == MANIFEST))
 }
 
+/// The epoch of the checkpoint in a store's directory, if there is one. It changes nothing.
+pub fn checkpoint_in(dir: &Dir) -> io::Result<Option<Epoch>> {
+    Ok(dir.load::<Manifest>(MANIFEST)?.map(|manifest| manifest.checkpoint.epoch))
+}
+
 /// What is wrong with a checkpoint that has been salvaged.
 #[derive(Default)]
 pub struct Flaws {

@@ -65,7 +65,7 @@ mod tuning;
 mod usage;
 
 pub use changes::{ChangeWriter, trace_terms};
-pub use checkpoint::{Export, Flaws, Space, lacks_manifest};
+pub use checkpoint::{Export, Flaws, Space, checkpoint_in, lacks_manifest};
 pub use commons::Commons;
 pub use epochal_segment::codec::prefetch;
 pub use epochal_segment::column::Bounds;

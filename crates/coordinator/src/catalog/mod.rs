@@ -165,12 +165,6 @@ impl Catalog {
         latest.map_or(ClusterVersion::FIRST, |&(_, version)| version)
     }
 
-    /// Whether some slices of an unfinished export of this index may have gone by `_seq_no`.
-    pub fn may_have_old_slices(&self, id: IndexId) -> bool {
-        self.entry(id).is_some_and(|entry| self.cluster_version_at(entry.created) < ClusterVersion::V9)
-            && !self.sliced_by_id.0.contains(&id)
-    }
-
     /// The indexes that exist at an epoch, with their latest mappings.
     pub fn indexes_at(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<Index>> {
         self.entries.iter().filter(move |entry| entry.exists_at(epoch)).map(|entry| &entry.index)

@@ -3,7 +3,7 @@
 use crate::messages::Answer;
 use crate::roster::{Change, TAKING_BACK};
 use crate::state::{Command, State};
-use crate::{Roster, Seat, Verdict};
+use crate::{Leftover, Roster, Seat, Verdict};
 use bytes::Bytes;
 use epochal_compat::Supported;
 use epochal_consensus::{StateMachine, Tenure};
@@ -188,7 +188,9 @@ impl StateMachine for Ledger {
 
     /// A member takes part before it registers. So one that went back just as an upgrade was finished gets here.
     fn check(&self) -> io::Result<()> {
-        let checked = self.versions.check_replay("the coordinator's log", self.state.lock().roster.cluster_version);
+        let state = self.state.lock();
+        let version = state.founding.map(|_| state.roster.cluster_version);
+        let checked = version.map_or(Ok(()), |version| self.versions.check("the coordinator's log", version));
         checked.map_err(|reason| io::Error::new(io::ErrorKind::Unsupported, reason))
     }
 
@@ -200,6 +202,10 @@ impl StateMachine for Ledger {
         commands: impl Iterator<Item = Command>,
     ) -> Option<String> {
         let state = State::registered_by(snapshot, commands)?;
+        // The member's own snapshot had none when it started, but it may have adopted a peer's.
+        if let Some(reason) = Leftover::objection("another member of the coordinator", &state.leftovers()) {
+            return Some(reason);
+        }
         let (founded, given) = (state.founding?.copies, seat.peers.len());
         if founded != given {
             return Some(format!(

@@ -105,6 +105,11 @@ impl State {
         self.jobs.0.all().filter(is_wanted).map(|job| job.info(self.time())).collect()
     }
 
+    /// Those that are still running, each with what it follows.
+    pub fn jobs_begun_before(&self, epoch: Epoch) -> impl Iterator<Item = (JobId, Option<&Followed>)> {
+        self.jobs.0.running.values().filter(move |job| job.began < epoch).map(|job| (job.info.id, job.follows.as_ref()))
+    }
+
     /// What it takes to resume a job that is running.
     pub fn request_of_job(&self, id: JobId) -> Option<(Arc<JobRequest>, IdempotencyKey)> {
         let job = self.jobs.0.running.get(&id)?;

@@ -116,6 +116,13 @@ async fn open_directories(paths: &[PathBuf]) -> Result<Vec<Host>> {
         ensure!(path.is_dir(), "{} is not a directory", path.display());
         let host =
             Host::read_only(path).with_context(|| format!("opening {}, whose node must be stopped", path.display()))?;
+        let is_too_old = |error: &std::io::Error| error.kind() == std::io::ErrorKind::Unsupported;
+        ensure!(
+            !epochal_node::check_directory(&host.dir()).is_err_and(|error| is_too_old(&error)),
+            "{} has epochs or commands of a cluster version that this build cannot replay. Run the `epochal salvage` \
+             of the release that last ran there. This build restores the backup that it makes",
+            path.display()
+        );
         clusters.extend(epochal_node::cluster_of(&host).await.with_context(|| path.display().to_string())?);
         ensure!(clusters.len() <= 1, "{} belongs to another cluster than those before it", path.display());
         hosts.push(host);

@@ -109,6 +109,7 @@ impl Cluster {
     /// Without names, all nodes.
     pub(super) fn restart(&mut self, names: &[String], force: bool) -> Result<()> {
         let named = names.iter().map(|name| self.node(name).cloned()).collect::<Result<Vec<_>>>()?;
+        self.ensure_can_take_over()?;
         for Entry { name, .. } in if names.is_empty() { self.nodes.clone() } else { named } {
             let lock = self.lock_for_change()?;
             let Ok(node) = self.node(&name) else {

@@ -21,7 +21,8 @@ use crate::settings::{Sets, Settings};
 use crate::stores::Stores;
 use anyhow::{Context, Result, ensure};
 use directory::{Directory, Entry, Lock, Remote};
-use epochal_node::cluster_in;
+use epochal_node::{check_directory, cluster_in};
+use epochal_platform::Dir;
 use plan::Plan;
 use rustix::process::Signal;
 use std::net::TcpListener;
@@ -120,6 +121,19 @@ impl Cluster {
     /// A node's data directory, unless its settings name another.
     pub fn data(&self, name: &str) -> PathBuf {
         self.dir.data(name)
+    }
+
+    /// The data directories of this machine's nodes, as far as they exist.
+    pub fn data_of_all(&self) -> Result<Vec<PathBuf>> {
+        let all = self.settings()?.into_iter().map(|(name, settings)| settings.dir.unwrap_or_else(|| self.data(&name)));
+        Ok(all.filter(|data| data.is_dir()).collect())
+    }
+
+    /// Before any node is stopped or started, so that a refusal leaves all as it was.
+    fn ensure_can_take_over(&self) -> Result<()> {
+        self.data_of_all()?.iter().try_for_each(|data| {
+            Dir::glance(data).and_then(|dir| check_directory(&dir)).with_context(|| data.display().to_string())
+        })
     }
 
     /// Whether no other machine has a share of it.

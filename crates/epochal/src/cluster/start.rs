@@ -21,6 +21,7 @@ impl Cluster {
         if self.urls().iter().any(|url| url.starts_with("https://")) {
             Credentials::get()?;
         }
+        self.ensure_can_take_over()?;
         match self.start_until_serving(self.is_new(), keep_waiting) {
             Ok(()) => self.dir.end_founding(&self.dir.lock()?),
             // Nodes that have yet to join a cluster are of no use to anybody.

@@ -15,7 +15,7 @@ mod tests;
 use crate::relay::{READ_TIMEOUT, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::Since;
-use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Tenures, Watermark};
+use epochal_coordinator::{Catalog, Client, Leftover, ReadWatermark, Roster, Tenures, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_routes::Routes;
@@ -393,6 +393,7 @@ impl Watermarks {
     }
 
     async fn round(&self) -> Heard {
+        let mut last_objection = None;
         loop {
             let epoch = self.learn_confirmed().await;
             // One of any two members has the epoch in its log, and will soon have applied it.
@@ -402,7 +403,14 @@ impl Watermarks {
             }
             // If this round was held up for seconds, the catalog may be too new to know the epoch's indexes.
             let heard = self.heard.lock().clone();
-            if self.coordinator.roster().layout.is_some() && heard.catalog.complete_from <= epoch {
+            let roster = self.coordinator.roster();
+            let objection = Leftover::objection("the cluster", &heard.catalog.leftovers());
+            if let Some(reason) = objection.as_ref().filter(|_| objection != last_objection) {
+                tracing::error!("this gateway serves nothing: {reason}");
+            }
+            last_objection = objection;
+            let is_served = roster.cluster_version >= self.host.versions().oldest && last_objection.is_none();
+            if is_served && roster.layout.is_some() && heard.catalog.complete_from <= epoch {
                 return Heard { epoch, ..heard };
             }
             sleep(TICK).await;

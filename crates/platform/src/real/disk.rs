@@ -124,6 +124,10 @@ impl ReadOnlyDisk {
     pub fn lock(path: &Path) -> io::Result<ReadOnlyDisk> {
         RealDisk::lock_existing(path).map(ReadOnlyDisk)
     }
+
+    pub fn unlocked(path: &Path) -> io::Result<ReadOnlyDisk> {
+        fs::File::open(path).map(|dir| ReadOnlyDisk(RealDisk { _locked_dir: dir }))
+    }
 }
 
 impl Disk for ReadOnlyDisk {

@@ -22,6 +22,16 @@ impl Wal {
         Wal::of(dir, 0, Default::default())
     }
 
+    /// The record of this number, or else the first, in a log that is not opened. It changes nothing.
+    pub fn peek(dir: &Dir, number: Option<u64>) -> io::Result<Option<Bytes>> {
+        let formats = Vec::from_iter(dir.list()?.iter().filter_map(|name| Format::from_name(name)));
+        let Some(number) = number.or(formats.first().map(|format| format.first)) else { return Ok(None) };
+        let Some(format) = formats.into_iter().rfind(|format| format.first <= number) else { return Ok(None) };
+        let file = Bytes::from(dir.read(&format.name())?);
+        let intact = format.intact_records(&file).into_iter().next().unwrap_or_default();
+        Ok(intact.into_iter().nth((number - format.first) as usize).and_then(|record| record.open(&file)))
+    }
+
     /// All intact records in a log's directory, oldest first. It changes nothing.
     pub fn salvage(dir: &Dir) -> io::Result<Vec<Stretch>> {
         let mut stretches = Vec::new();

@@ -36,6 +36,11 @@ pub(crate) fn apply(replica: &Replica, record: &Bytes) -> io::Result<()> {
     replica.store.apply(&head, &Vec::from_iter(shared))
 }
 
+/// That of a record's epoch.
+pub(crate) fn version_of(record: &[u8]) -> Option<epochal_compat::ClusterVersion> {
+    Some(decode::<GroupRecord<&[u8]>>(record).ok()?.head.cluster_version.0)
+}
+
 /// The cluster that a record names, if any.
 pub(crate) fn cluster_of(record: &[u8]) -> Option<u64> {
     decode::<GroupRecord<&[u8]>>(record).ok()?.cluster.0

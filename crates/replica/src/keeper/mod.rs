@@ -137,6 +137,7 @@ impl Keeper<'_> {
             if records.is_empty() {
                 break;
             }
+            self.refuse_old_epochs(&records).await?;
             self.apply_all(records, &mut schedule).await?;
         }
 
@@ -149,6 +150,7 @@ impl Keeper<'_> {
                 Some(records) => records,
                 None => self.fetch(&mut upstream, &mut is_upstream_late, first).await?,
             };
+            self.refuse_old_epochs(&records).await?;
             self.stop_at_fork(&records).await;
             *self.replica.gap.lock() = None;
             // Applying waits for these syncs, so they must not queue behind the log's.

@@ -31,6 +31,11 @@ pub struct Record<B> {
     pub parcels: Vec<Parcel<B>>,
 }
 
+/// That of a record's epoch.
+pub fn version_of(record: &[u8]) -> Option<epochal_compat::ClusterVersion> {
+    Some(decode::<Record<&[u8]>>(record).ok()?.sealed.head.cluster_version.0)
+}
+
 /// The cluster that a record names, if any.
 pub fn cluster_of(record: &[u8]) -> Option<u64> {
     decode::<Record<&[u8]>>(record).ok()?.sealed.cluster.0

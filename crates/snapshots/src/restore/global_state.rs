@@ -64,3 +64,10 @@ fn headers_for(template: &Json) -> HeaderMap {
     }
     headers
 }
+
+/// No longer used, but part of a restore's cursor.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct NextGlobal {
+    place: usize,
+    seen: Option<String>,
+}

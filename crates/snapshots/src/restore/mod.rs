@@ -96,13 +96,7 @@ pub struct Progress {
     offset: replay::Offset,
     /// No longer used.
     #[serde(default)]
-    next_global: Option<NextGlobal>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct NextGlobal {
-    place: usize,
-    seen: Option<String>,
+    next_global: Option<global_state::NextGlobal>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
