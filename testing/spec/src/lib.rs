@@ -5,6 +5,7 @@
 //! | `restarting` | The coordinator's log keeps what it has acknowledged, though a member goes back to an older disk. |
 //! | `vacating` | And though two members vacate the third's seat, and then recover from each other alone. |
 //! | `succession` | One process at a time has a seat, though a replaced machine still runs, and the members go on. |
+//! | `copying` | No process works with one of a copy of its cluster, whatever an address on record leads to. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
@@ -30,6 +31,7 @@
 
 mod catalog;
 mod collection;
+mod copying;
 mod freshness;
 mod keys;
 mod moving;
