@@ -1,5 +1,6 @@
 //! How any node talks to the coordinator's members: to register, propose, follow the sealed epochs and report.
 
+mod admittance;
 mod clocks;
 mod following;
 mod namesakes;
@@ -43,8 +44,7 @@ pub struct Client {
     roster: watch::Sender<Arc<Roster>>,
     /// The oldest version of the roster that is known to be [current](seats).
     current_from: AtomicU64,
-    /// For members that are not at their seeds, whether each was last found to be of a [twin](crate::twins).
-    twins: Mutex<std::collections::BTreeMap<Peer, bool>>,
+    admittance: admittance::Admittance,
     sealed: watch::Sender<Epoch>,
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
@@ -83,7 +83,7 @@ impl Client {
             leader: Default::default(),
             roster: Default::default(),
             current_from: AtomicU64::new(u64::MAX),
-            twins: Mutex::default(),
+            admittance: Default::default(),
             sealed: Default::default(),
             pause,
             following: Mutex::default(),
@@ -211,6 +211,7 @@ impl Client {
                     self.trust_rosters_from(joined.roster);
                     self.learn_sealed(joined.sealed);
                     self.process.lock().is_registered = true;
+                    self.admit();
                     return Ok(joined);
                 }
                 Ok((Answer::Admission(Admission::Replace(incarnation)), _)) => {
@@ -220,6 +221,9 @@ impl Client {
                     }
                     if let Some(obstacle) = obstacle {
                         tracing::warn!("cannot register yet: {obstacle}");
+                        if !self.is_admitted() {
+                            self.refuse(&obstacle);
+                        }
                         sleep(PAUSE_FOR_SUCCESSOR).await;
                     } else {
                         replaces = incarnation;
@@ -485,6 +489,9 @@ impl Client {
 
     /// The first real answer, and what is known about the other attempts.
     async fn ask_leader(&self, operation: Operation, deadline: Instant) -> Result<(Answer, Unanswered), Unanswered> {
+        if !self.is_admitted() && !matches!(operation, Operation::Registration(_)) {
+            timeout_at(deadline, self.until_admitted()).await.map_err(|_| Unanswered::NeverSealed)?;
+        }
         let request = LeaderRequest { operation, forwarded: None };
         let large = request.bytes_if_large();
         let for_size =

@@ -1,20 +1,43 @@
-//! Tells a member of this cluster from one of its *twin*: the cluster from whose disks this one's were copied.
+//! Keeps a copy of a cluster from its *twin*, the original, while that still has builds of cluster version 9.
 //!
-//! Both have the same id and the same names, and the copy's roster has the original's addresses until each of its nodes has
-//! registered. But the original's roster has none of the copy's.
+//! Later builds prove which of the two they are of, when they introduce themselves (`platform/rpc/seeds.rs`). These cannot, so
+//! their addresses are all that there is to go by. This file goes when version 9 does.
 
 use crate::messages::ReadOverview;
 use crate::tuning::client::PROBE_TIMEOUT;
+use crate::{Roster, majority};
+use epochal_compat::ClusterVersion;
 use epochal_platform::rpc::{Peer, Rpc};
+use futures::future::join_all;
 use tokio::time::timeout;
 
-/// Whether a member knows neither this node's address nor any of its seeds. `None` if it cannot tell yet.
-pub(crate) async fn is_of_a_twin(rpc: &Rpc, seeds: &[String], member: &Peer) -> Option<bool> {
-    let overview = timeout(PROBE_TIMEOUT, rpc.call(member, &ReadOverview(0))).await.ok()?.ok()?;
-    let roster = overview.roster.filter(|roster| roster.layout.is_some())?;
-    if roster.members().any(|(_, node)| *node.address == **rpc.address() || seeds.contains(&node.address)) {
-        return Some(false);
-    }
-    // The old address of one of our own may still lead to it, but it introduces itself by the new one.
-    timeout(PROBE_TIMEOUT, rpc.finds_running(member)).await.ok()?.then_some(true)
+/// Whether a member is at none of this node's seeds, and its roster lacks a majority of them. `None` if it cannot tell yet.
+pub(crate) async fn is_of_a_twin(rpc: &Rpc, member: &Peer) -> Option<bool> {
+    let seeds = rpc.seeds();
+    let is_seed = |address: &str| seeds.iter().any(|seed| **seed == *address);
+    let judge = async {
+        let (met, is_ours) = rpc.meet(member).await?;
+        // The former address of one of our own may still lead to it, but it introduces itself by the new one.
+        if is_seed(&met.address) {
+            return Some(false);
+        }
+        if met.affiliation.0.is_some() {
+            return Some(!is_ours);
+        }
+        let roster = rpc.call(member, &ReadOverview(0)).await.ok()?.roster.filter(|it| it.layout.is_some())?;
+        Some(roster.members().filter(|(_, node)| is_seed(&node.address)).count() < majority(seeds.len()))
+    };
+    timeout(PROBE_TIMEOUT, judge).await.ok()?
+}
+
+/// Where the roster leads to a twin's members, whose old builds would answer for this cluster's nodes. It takes a majority of
+/// them, since one alone may be our own, and have been cut off while the others moved.
+pub(crate) async fn running_twin<'a>(rpc: &Rpc, roster: &'a Roster) -> Option<&'a Peer> {
+    roster.check_all_support(ClusterVersion::V10).err()?;
+    let seeds = rpc.seeds();
+    let listed = roster.seats.values().map(|&node| roster.peer(node));
+    let elsewhere = Vec::from_iter(listed.filter(|peer| !seeds.contains(peer.address())));
+    let verdicts = join_all(Vec::from_iter(elsewhere.iter().map(|peer| is_of_a_twin(rpc, peer)))).await;
+    let mut twins = elsewhere.into_iter().zip(verdicts).filter(|&(_, verdict)| verdict == Some(true));
+    twins.nth(majority(seeds.len()) - 1).map(|(peer, _)| peer)
 }

@@ -146,8 +146,11 @@ impl Gateway {
         Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone(), self.3.clone())
     }
 
-    /// Refuses a request if the cluster is overloaded. It is cheap, and meant to be asked before anything else is done.
+    /// Refuses a request if the cluster is overloaded, or has refused this node. It is cheap, and meant to be asked before anything else is done.
     pub fn admit(&self, work: Work) -> Result<(), Error> {
+        if let Some(reason) = self.0.coordinator.refusal() {
+            return Err(ErrorKind::Unavailable.because(format!("the cluster has not let this node in: {reason}")));
+        }
         self.0.admission.admit(work)
     }
 

@@ -118,6 +118,8 @@ impl Node {
         };
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         rpc.introduce_as(&member.name, seat, seeds.len());
+        let token = host.random();
+        rpc.set_seeds(token, &seeds);
         if let Some(cluster) = cluster {
             rpc.set_cluster(cluster);
         }
@@ -129,7 +131,7 @@ impl Node {
         let founding = found.map(|size| Founding { cluster: host.random().max(1), size, copies: seeds.len() });
 
         let client = Client::new(&rpc, &seeds);
-        client.answer_as(host.random());
+        client.answer_as(token);
         let routes = Routes::new(host, &rpc, &client, &member.zone);
         let pool = Pool::new(host.memory());
         if member.roles.documents {
@@ -264,9 +266,13 @@ impl Node {
                     *self.retirement.lock() = None;
                     *self.failure.lock() = None;
                 }
-                Stopped::Removed => break "it has been removed from the cluster, and can be stopped".into(),
+                // Its gateway goes on, since a load balancer may still be sending it requests.
+                Stopped::Removed => {
+                    return self.retire("it has been removed from the cluster, and can be stopped".into());
+                }
             }
         };
+        self.client.refuse(&reason);
         self.retire(reason);
     }
 

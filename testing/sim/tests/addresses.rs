@@ -158,7 +158,7 @@ fn members_that_all_move_while_they_are_down_meet_at_their_new_addresses() {
 }
 
 #[test]
-fn a_copy_of_a_cluster_neither_joins_the_original_nor_serves_beside_it() {
+fn a_copy_of_a_cluster_serves_beside_the_original_and_does_not_join_it() {
     play(async |members| {
         let (world, machines) = (members.world.clone(), ["x", "y", "z"]);
         ZONES.iter().for_each(|zone| world.machine(zone).kill());
@@ -175,11 +175,13 @@ fn a_copy_of_a_cluster_neither_joins_the_original_nor_serves_beside_it() {
         sleep(10 * SECOND).await;
         members.start(1, false);
         members.await_serving("beside a copy").await;
-        for seat in 0..3 {
-            assert!(copies.gateway(seat).create("copy").await.is_err());
-            assert!(copies.gateway(seat).sees("original").await.is_err());
+        for (seat, index) in ["copy-a", "copy-b", "copy-c"].into_iter().enumerate() {
+            copies.gateway(seat).create(index).await.unwrap();
+            assert_eq!(copies.gateway(seat).sees("original").await, Ok(false));
+            for seat in 0..3 {
+                assert_eq!(members.gateway(seat).sees(index).await, Ok(false));
+            }
         }
-        assert_eq!(members.gateway(1).sees("copy").await, Ok(false));
 
         ZONES.iter().for_each(|zone| members.world.machine(zone).kill());
         (0..3).for_each(|seat| copies.start(seat, false));

@@ -149,7 +149,8 @@ impl Model for Copying {
                 one[1..] == [Seat { found: Finding::Nobody, known: [false; 2] }; 2] && model.work_together(state)
             }),
             Property::<Self>::sometimes("they go on when all the members are down", |model, state| {
-                state.processes.as_flattened().iter().all(|it| it.found == Finding::Nobody) && model.work_together(state)
+                state.processes.as_flattened().iter().all(|it| it.found == Finding::Nobody)
+                    && model.work_together(state)
             }),
         ]
     }

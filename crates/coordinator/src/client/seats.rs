@@ -3,14 +3,15 @@
 //! Either can be out of date. The seeds are, once a member has been replaced or moved. A roster is, if it comes from the
 //! snapshot of a member that has just started, or if members have moved and have yet to register, which takes a leader.
 //! So where the two differ, calls go to whichever answers as that member. The exception is a machine that a *current*
-//! roster says has been replaced: it must never again count, or its seat would vote twice. Nor is a member of a
-//! [twin](crate::twins) called.
+//! roster says has been replaced: it must never again count, or its seat would vote twice. A member of a
+//! copy of the cluster answers no call, unless its build is so old that it takes [a guess](crate::twins).
 
 use super::Client;
 use crate::Roster;
 use crate::messages::ReadLaidOut;
 use crate::tuning::client::{CALM_RETRY, PROBE_TIMEOUT};
 use crate::twins::is_of_a_twin;
+use epochal_compat::ClusterVersion;
 use epochal_platform::rpc::Peer;
 use futures::future::join_all;
 use std::sync::atomic::Ordering::Relaxed;
@@ -60,7 +61,7 @@ impl Client {
             let Some(&node) = roster.seats.get(&seat) else { continue };
             let present = self.rpc.resolve(member);
             match self.choices(roster, seat) {
-                None => self.rpc.point(member, roster.peer(node)),
+                None => self.point(roster, seat, roster.peer(node)),
                 Some(places) if self.is_current(roster) => {
                     let same = places.iter().find(|place| place.address() == present.address());
                     self.rpc.point(member, same.unwrap_or(&places[0]));
@@ -86,23 +87,31 @@ impl Client {
     async fn choose(&self, seat: usize, places: [Peer; 2]) {
         for place in &places {
             if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
-                let seed = Peer::member(seat, &self.seeds[seat]);
-                let place = if *place != seed && self.is_of_a_twin(place).await { &seed } else { place };
+                if self.may_be_of_a_twin(seat, place).await {
+                    continue;
+                }
                 // While this is borrowed no news can come, which may be that this very machine has been replaced.
                 let newest = self.roster.borrow();
                 if self.choices(&newest, seat).as_ref() == Some(&places) {
-                    self.rpc.point(&self.members[seat], place);
+                    self.point(&newest, seat, place);
                 }
                 return;
             }
         }
     }
 
-    async fn is_of_a_twin(&self, place: &Peer) -> bool {
-        let known = self.twins.lock().get(place).copied();
-        let found = if known == Some(false) { None } else { is_of_a_twin(&self.rpc, &self.seeds, place).await };
-        self.twins.lock().extend(found.map(|found| (place.clone(), found)));
-        found.or(known) == Some(true)
+    fn point(&self, roster: &Roster, seat: usize, place: &Peer) {
+        self.rpc.point(&self.members[seat], place);
+        if roster.versions(roster.seats[&seat]).newest < ClusterVersion::V10 {
+            self.rpc.follow_old_member(seat, place.address());
+        }
+    }
+
+    async fn may_be_of_a_twin(&self, seat: usize, place: &Peer) -> bool {
+        self.rpc.cluster_version() < ClusterVersion::V10
+            && **place.address() != *self.seeds[seat]
+            && !self.rpc.seeds().contains(place.address())
+            && is_of_a_twin(&self.rpc, place).await != Some(false)
     }
 }
 

@@ -36,7 +36,7 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
-use crate::twins::is_of_a_twin;
+use crate::twins;
 use crate::{Incarnation, Roster, Seat};
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
@@ -238,24 +238,21 @@ impl Coordinator {
         let name = &registration.member.name;
         match tokio::join!(biased; self.running_twin(registration), self.running_namesake(registration)) {
             (Some(address), _) => Some(format!(
-                "this is a copy of the cluster that is running at {address}; start all of its nodes where they cannot reach that one"
+                "this is a copy of the cluster that is running at {address}, which has nodes of an older build; upgrade those, or \
+                 start all nodes of the copy where they cannot reach them"
             )),
             (_, Some(address)) => Some(format!("{name} is running at {address}; to replace it, stop that one first")),
             (None, None) => None,
         }
     }
 
-    /// Where the roster leads to a member of a [twin](crate::twins). A node that came in at a new address would use that one's nodes.
+    /// A node that came in at a new address would use the nodes of a [twin](crate::twins).
     async fn running_twin(&self, Registration { member, .. }: &Registration) -> Option<Address> {
         let roster = self.ledger.state.lock().roster.clone();
         if roster.members().any(|(_, known)| known.address == member.address) {
             return None;
         }
-        let listed = roster.seats.values().map(|&node| roster.peer(node));
-        let elsewhere = Vec::from_iter(listed.filter(|peer| self.seeds.iter().all(|seed| **seed != **peer.address())));
-        let asked = Vec::from_iter(elsewhere.iter().map(|peer| is_of_a_twin(&self.rpc, &self.seeds, peer)));
-        let place = futures::future::join_all(asked).await.iter().position(|&verdict| verdict == Some(true))?;
-        Some(elsewhere[place].address().clone())
+        twins::running_twin(&self.rpc, &roster).await.map(|member| member.address().clone())
     }
 
     /// Where another process is that a registration would oust. A machine that was given up may come back with any disk,

@@ -396,6 +396,10 @@ impl Watermarks {
         let mut last_objection = None;
         loop {
             let epoch = self.learn_confirmed().await;
+            if !self.coordinator.is_admitted() {
+                self.coordinator.until_admitted().await;
+                continue;
+            }
             // One of any two members has the epoch in its log, and will soon have applied it.
             while self.heard.lock().sealed < epoch {
                 sleep(CATALOG_RETRY).await;

@@ -54,6 +54,7 @@ fn an_answer_that_outlives_its_round_brings_the_roster_with_the_catalog() {
             let rpc = Rpc::bind(&process, "all:4", "all:4").await.unwrap();
             rpc.introduce_as("gateway", None, seeds.len());
             let coordinator = Client::new(&rpc, &seeds);
+            coordinator.admit();
             let routes = Routes::new(&process, &rpc, &coordinator, "a");
             let view = Watermarks::start(&process, &rpc, &coordinator, &routes, None).fresh().await.unwrap();
             (view.epoch, coordinator.roster().layout.as_ref().unwrap().partitions_at(view.epoch))
@@ -89,6 +90,7 @@ fn a_round_that_overtakes_another_gives_no_epoch_with_an_older_catalog() {
             let rpc = Rpc::bind(&process, "all:4", "all:4").await.unwrap();
             rpc.introduce_as("gateway", None, seeds.len());
             let coordinator = Client::new(&rpc, &seeds);
+            coordinator.admit();
             let routes = Routes::new(&process, &rpc, &coordinator, "a");
             let watermarks = &Watermarks::start(&process, &rpc, &coordinator, &routes, None);
             let read = |number: u32| async move {

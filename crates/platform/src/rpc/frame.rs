@@ -49,10 +49,15 @@ pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Re
     }
 }
 
-/// Opens a connection for answering. Gives the caller's versions.
-pub async fn greet_as_server(stream: &mut dyn Stream, ours: Supported, own: &Introduction) -> io::Result<Supported> {
+/// Opens a connection for answering, with an introduction in the newest version that both sides have. Gives the caller's versions.
+pub async fn greet_as_server(
+    stream: &mut dyn Stream,
+    ours: Supported,
+    introduce: impl FnOnce(ClusterVersion) -> Introduction,
+) -> io::Result<Supported> {
     let theirs = greet(stream, ours).await?;
-    let frame = encode(ClusterVersion::FIRST, Header::new(Kind::Introduction, 0), own, |frame| frame.clone())
+    let version = ours.newest.min(theirs.newest);
+    let frame = encode(version, Header::new(Kind::Introduction, 0), &introduce(version), |frame| frame.clone())
         .map_err(io::Error::other)?;
     stream.write_all(&frame).await?;
     stream.flush().await?;

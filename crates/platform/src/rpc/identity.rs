@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::Address;
+use super::seeds::Affiliation;
 
 /// Bits that only the nodes of a cluster can work out, as its number is random and is shown to nobody else.
 pub fn keyed_hash(cluster: u64, input: &[u8]) -> u64 {
@@ -86,6 +87,8 @@ pub struct Introduction {
     pub seats: usize,
     /// The address of the only other member that votes, while a seat is vacant.
     pub partner: Since<8, Option<String>>,
+    /// The members that it has met. Builds of cluster version 9 neither tell this nor are told.
+    pub affiliation: Since<10, Option<Affiliation>>,
 }
 
 impl Introduction {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
+use super::seeds::TOO_EARLY;
 use super::{Error, Introduction, Peer, Pulse, Request, Rpc, WRONG_PEER, body};
 use crate::copying;
 use crate::damage::damage;
@@ -198,7 +199,8 @@ impl Link {
                 let started = Instant::now();
                 let pause = RETRY_PAUSE.mul_f64(1.0 + rpc.0.host.random() as f64 / u64::MAX as f64);
                 let connected = link.connect(&rpc).await;
-                let is_mismatch = |error: &&io::Error| matches!(error.kind(), io::ErrorKind::Unsupported | WRONG_PEER);
+                let is_mismatch =
+                    |error: &&io::Error| matches!(error.kind(), io::ErrorKind::Unsupported | WRONG_PEER | TOO_EARLY);
                 let mismatch = connected.as_ref().err().filter(is_mismatch);
                 *link.mismatch.lock() = mismatch.map(|error| link.blame(error));
                 match connected {
@@ -243,13 +245,22 @@ impl Link {
 
     /// Gives no connection to any process but the one that is meant.
     async fn connect(&self, rpc: &Rpc) -> io::Result<Box<dyn Stream>> {
+        let began = Instant::now();
         let (stream, met) = self.meet(rpc).await?;
         rpc.0.identity.write().check(&self.peer, &met).map_err(|why| io::Error::new(WRONG_PEER, why))?;
+        rpc.check_affiliation(self.peer.address(), &met, began.elapsed()).await?;
         Ok(stream)
     }
 
     /// Connects to whoever is at the peer's address.
     pub async fn meet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {
+        let greeted = self.greet(rpc).await;
+        let met = greeted.as_ref().ok().map(|(_, met)| met);
+        rpc.0.seeds.send_if_modified(|seeds| seeds.note(self.peer.address(), met));
+        greeted
+    }
+
+    async fn greet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {
         let late = |cause| io::Error::new(io::ErrorKind::TimedOut, cause);
         let connected = timeout(CONNECT_TIMEOUT, rpc.0.host.process.connect(self.peer.address())).await;
         let mut stream = connected.map_err(|_| late("connecting timed out"))??;

@@ -4,7 +4,7 @@
 //! Connections are made on first use and made again when they fail. A call has no timeout of its own, but a peer that
 //! is silent for about three seconds, even to pings, loses its connection and with it the calls that were waiting.
 //! That takes only half a second once another of its connections has been made again.
-//! Each call names its [`Peer`], and goes to no other process that may be at that one's address.
+//! Each call names its [`Peer`], and goes to no other process that may be at that one's address, nor to one of a copy of the cluster.
 //! A process's calls to itself take no connection, and their handlers begin to run inside the call.
 
 mod body;
@@ -14,6 +14,7 @@ mod heartbeat;
 mod identity;
 mod link;
 mod own;
+mod seeds;
 mod server;
 
 use std::any::Any;
@@ -29,6 +30,7 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use self::frame::Kind;
 pub use self::heartbeat::{Heartbeat, Pulse};
@@ -36,6 +38,7 @@ use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
 use self::link::Link;
 pub(crate) use self::own::is_in_own_call;
+use self::seeds::Seeds;
 use crate::Host;
 
 /// A message that can be sent, and the type of its reply.
@@ -142,6 +145,7 @@ struct Shared {
     host: Host,
     address: Address,
     identity: RwLock<Identity>,
+    seeds: watch::Sender<Seeds>,
     /// The oldest cluster version that a peer may stop at.
     oldest_version: AtomicU16,
     handlers: RwLock<BTreeMap<u16, Handlers>>,
@@ -186,6 +190,7 @@ impl Rpc {
             host: host.clone(),
             address,
             identity: Default::default(),
+            seeds: Default::default(),
             oldest_version: AtomicU16::new(host.versions.oldest.0),
             handlers: Default::default(),
             open_methods: Default::default(),
@@ -210,6 +215,14 @@ impl Rpc {
     pub fn introduce_as(&self, name: &str, seat: Option<usize>, seats: usize) {
         let own = &mut self.0.identity.write().own;
         *own = Introduction { name: name.into(), address: self.address().to_string(), seat, seats, ..own.clone() };
+    }
+
+    fn introduction(&self, version: ClusterVersion) -> Introduction {
+        let mut own = self.0.identity.read().own.clone();
+        let partner = self.0.identity.read().partner.clone();
+        own.partner.0 = partner.map(|partner| self.resolve(&partner).to_string());
+        own.affiliation.0 = self.0.seeds.borrow().affiliation().filter(|_| version >= ClusterVersion::V10);
+        own
     }
 
     /// Whether calls to this peer are meant for this process.
@@ -349,14 +362,20 @@ impl Rpc {
         link.call(self, request, Kind::Request).await
     }
 
-    /// Whether a node is running where it should be, as a connection of its own shows.
+    /// Who is at a peer's address, as a connection of its own shows, and whether nothing says that it is of a copy of the cluster.
+    pub async fn meet(&self, peer: &Peer) -> Option<(Introduction, bool)> {
+        if peer.address() == self.address() {
+            return Some((self.0.identity.read().own.clone(), true));
+        }
+        let began = tokio::time::Instant::now();
+        let (_, met) = Link::new(peer.clone()).meet(self).await.ok()?;
+        let is_ours = self.check_affiliation(peer.address(), &met, began.elapsed()).await.is_ok();
+        Some((met, is_ours))
+    }
+
+    /// Whether a node is running where it should be.
     pub async fn finds_running(&self, node: &Peer) -> bool {
-        let met = if node.address() == self.address() {
-            self.0.identity.read().own.clone()
-        } else {
-            let Ok((_, met)) = Link::new(node.clone()).meet(self).await else { return false };
-            met
-        };
+        let Some((met, true)) = self.meet(node).await else { return false };
         // The address may still lead to a node that has taken another.
         (Some(&*met.name), &*met.address, met.cluster) == (node.name(), node.address(), self.cluster())
     }

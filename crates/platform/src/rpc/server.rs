@@ -131,10 +131,7 @@ pub async fn serve(rpc: Rpc, stream: Box<dyn Stream>, peer: String) {
 }
 
 async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Result<Infallible> {
-    let mut own = rpc.0.identity.read().own.clone();
-    let partner = rpc.0.identity.read().partner.clone();
-    own.partner.0 = partner.map(|partner| rpc.resolve(&partner).to_string());
-    let greeting = frame::greet_as_server(&mut *stream, rpc.versions(), &own);
+    let greeting = frame::greet_as_server(&mut *stream, rpc.versions(), |version| rpc.introduction(version));
     let versions = tokio::time::timeout(HELLO_TIMEOUT, greeting).await??;
     let host = &rpc.0.host;
     let mut connection = Connection::new(stream);
