@@ -75,7 +75,7 @@ fn a_task_that_is_cancelled_under_faults_counts_just_what_it_did() {
     });
 }
 
-/// The client's retries resume it before the upgrade, and either they or the runners after.
+/// Either the client's retries or the runners resume it.
 #[test]
 fn a_keyed_request_whose_client_waits_is_applied_once_at_either_cluster_version() {
     for shape in [shape, || shape().of_previous_build()] {
@@ -87,23 +87,6 @@ fn a_keyed_request_whose_client_waits_is_applied_once_at_either_cluster_version(
             assert_no_pins(rig).await;
         });
     }
-}
-
-#[test]
-fn before_the_upgrade_a_request_outlasts_its_client_but_is_no_task() {
-    for_seeds(
-        1,
-        || shape().of_previous_build(),
-        async |rig| {
-            rig.load("shop", DOCUMENTS).await;
-            let (status, refusal) = rig.insist("POST /shop/_update_by_query?wait_for_completion=false", "").await;
-            assert!(status == 400 && refusal.to_string().contains("cluster version 8"), "{refusal}");
-            let line = "POST /shop/_delete_by_query?q=*&scroll_size=10&requests_per_second=20&timeout=2s";
-            assert_eq!(rig.send(0, line, None, "").await.unwrap().0, 500);
-            assert_eq!(rig.get("/_tasks").await, json!({"nodes": {}}));
-            rig.until("all are deleted", async || rig.contents("shop").await.1.is_empty()).await;
-        },
-    );
 }
 
 /// Kills the first gateway some milliseconds from now, and does some work before its tasks are resumed.
@@ -174,7 +157,7 @@ fn closing_points_in_time_leaves_that_of_a_task() {
 }
 
 #[test]
-fn a_request_that_is_no_task_outlasts_a_wait_longer_than_its_pin_and_its_key() {
+fn a_request_outlasts_a_wait_longer_than_its_pin_and_its_key() {
     let shape = || shape().of_previous_build();
     for_seeds(1, shape, async |rig| {
         rig.load("shop", DOCUMENTS).await;

@@ -128,27 +128,6 @@ fn changes_give_way_before_they_fill_a_disk() {
 }
 
 #[test]
-fn nothing_of_it_is_taken_before_the_upgrade() {
-    for_seeds(
-        1,
-        || Shape::new(["gcdt"; 3]).of_previous_build(),
-        async |rig| {
-            rig.load("shop", 1).await;
-            let requests = [
-                ("PUT /shop/_settings", r#"{"changes": "after"}"#),
-                ("PUT /other", r#"{"settings": {"changes": "both"}}"#),
-                ("GET /shop/_changes", ""),
-                ("POST /_reindex/_switch", r#"{"source": {"index": "shop"}, "dest": {"index": "new"}}"#),
-            ];
-            for (line, body) in requests {
-                let (status, refusal) = rig.insist(line, body).await;
-                assert!(status == 400 && refusal.to_string().contains("cluster version 8"), "{line}: {refusal}");
-            }
-        },
-    );
-}
-
-#[test]
 fn an_epoch_at_which_the_name_meant_another_index_is_refused() {
     for_seeds(1, shape, async |rig| {
         let definition = json!({"settings": {"changes": "after"}, "aliases": {"shop": {}}});

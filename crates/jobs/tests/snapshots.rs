@@ -14,7 +14,6 @@ use crate::bucket::Bucket;
 use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Contents, Sellers, reshape};
-use epochal_compat::{ClusterVersion, Supported};
 use epochal_sim::Shape;
 use futures::future::{join, join3};
 use object_store::ObjectStoreExt;
@@ -23,10 +22,6 @@ use std::cell::Cell;
 use tokio::time::{Instant, sleep};
 
 const DOCUMENTS: usize = 60;
-
-fn shape_at_version_8() -> Shape {
-    shape().of_build(Supported { newest: ClusterVersion::V8, ..Supported::BUILD })
-}
 
 /// The definition of a repository in the bucket.
 fn vault(mut settings: Json) -> Json {

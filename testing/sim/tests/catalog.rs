@@ -383,8 +383,7 @@ async fn begin_restore(gateway: &Gateway) -> Result<String, epochal_model::Error
 
 #[test]
 fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_conflict() {
-    let previous = (shape().of_previous_build(), ErrorKind::UnmappedForNow);
-    for (shape, refusal) in [(shape(), ErrorKind::UnmappedForNow), previous] {
+    for shape in [shape(), shape().of_previous_build()] {
         Simulation::run(0, shape, async |Simulation { cluster, .. }| {
             let outcomes = ask(cluster, GATEWAYS[0], async |it| {
                 let own = begin_restore(&it).await?;
@@ -396,7 +395,7 @@ fn no_patch_passes_with_unknown_fields_during_a_restore_because_it_follows_a_con
                 it.write(vec![conflict, write("shop", patch)], None, 5 * SECOND).await
             });
             let errors = outcomes.await.unwrap().into_iter().map(|it| it.result.err().map(|error| error.kind));
-            assert_eq!(Vec::from_iter(errors), [ErrorKind::VersionConflict, refusal].map(Some));
+            assert_eq!(Vec::from_iter(errors), [ErrorKind::VersionConflict, ErrorKind::UnmappedForNow].map(Some));
         });
     }
 }

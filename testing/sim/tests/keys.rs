@@ -1,6 +1,6 @@
 //! Idempotency keys, over more time than a test of real processes could wait for.
 
-use epochal_compat::{ClusterVersion, Supported};
+use epochal_compat::Supported;
 use epochal_gateway::{Bookmark, Gateway, Terms};
 use epochal_model::{Action, Application, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Schema, Sharding, Write};
 use epochal_sim::{Cluster, Condition, Landmark, Shape, Simulation};
@@ -221,7 +221,7 @@ fn two_applications_that_use_one_key_in_one_epoch_each_get_their_own_results() {
 
 #[test]
 fn a_retry_is_applied_once_across_the_upgrade_and_at_a_gateway_that_knows_no_applications() {
-    let shape = Shape::new(["gcdt"; 3]).of_build(Supported { newest: ClusterVersion::V7, ..Supported::BUILD });
+    let shape = Shape::new(["gcdt"; 3]).of_previous_build();
     Simulation::run(0, shape, async |Simulation { cluster, .. }| {
         let [shop, feed] = ["shop", "feed"].map(Application::named);
         let create = async |name: &'static str, application| {

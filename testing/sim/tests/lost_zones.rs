@@ -115,9 +115,9 @@ fn a_lost_zone_is_rebuilt_in_the_others_so_that_any_one_more_node_may_fail_and_i
 }
 
 #[test]
-fn an_evacuation_needs_a_known_zone_three_other_nodes_and_cluster_version_8() {
+fn an_evacuation_needs_a_known_zone_and_three_other_nodes() {
     let (small, large) = (|| Shape::new(["gc dt"; 3]), || Shape::new(["gc dt dt"; 3]));
-    for (shape, zone) in [(large(), "z"), (small(), "c"), (large().of_previous_build(), "c")] {
+    for (shape, zone) in [(large(), "z"), (small(), "c")] {
         Simulation::run(0, shape, async |Simulation { cluster, .. }| {
             let refusal = cluster.order(0, Order::Evacuate(zone.into())).await.unwrap().unwrap_err();
             assert_eq!(refusal.kind, ErrorKind::IllegalArgument);

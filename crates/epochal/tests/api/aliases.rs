@@ -184,16 +184,14 @@ fn each_action_finds_its_indexes_and_aliases_as_they_were_before_the_request() {
 }
 
 #[test]
-fn must_exist_may_be_false_once_the_upgrade_to_version_8_is_finished() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V7);
+fn must_exist_may_be_false() {
+    let server = Server::start();
     server.client().put("/a", json!({"aliases": {"live": {}, "later": {}}})).ok();
     let remove = |server: &Server, must_exist: bool| {
         let action = json!({"remove": {"index": "a", "aliases": ["live", "later"], "must_exist": must_exist}});
         server.client().post("/_aliases", json!({"actions": [action]})).status
     };
-    assert_eq!([false, true, true].map(|must_exist| remove(&server, must_exist)), [400, 200, 404]);
-    server.upgrade();
-    assert_eq!([false, true].map(|must_exist| remove(&server, must_exist)), [200, 404]);
+    assert_eq!([true, false, true].map(|must_exist| remove(&server, must_exist)), [200, 200, 404]);
 }
 
 #[test]

@@ -16,6 +16,11 @@ fn definition() -> Value {
     json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})
 }
 
+/// Defines indexes and templates as the restore of a backup with those rules does.
+fn of_version_7(client: &Client) -> Client {
+    client.with_header("Epochal-Restoring", "true").with_header("Epochal-Saved-Rules", "7")
+}
+
 fn fill(client: &Client, index: &str) {
     client.put(&format!("/{index}/_doc/half"), json!({"title": "valve 1½", "code": "KT-40"})).ok();
     client.put(&format!("/{index}/_doc/larger"), json!({"title": "valve 1¾", "code": "KT40"})).ok();
@@ -29,8 +34,8 @@ fn counts(client: &Client, index: &str) -> [Value; 2] {
 
 #[test]
 fn an_index_keeps_its_rules_through_an_upgrade_and_a_restore_and_a_reindex_brings_the_new_ones() {
-    let mut server = Server::start_at(ClusterVersion::V7);
-    server.client().put("/old", definition()).ok();
+    let mut server = Server::start_at(ClusterVersion::V9);
+    of_version_7(&server.client()).put("/old", definition()).ok();
     fill(&server.client(), "old");
     server.upgrade();
     let client = server.client();
@@ -59,18 +64,18 @@ fn an_index_keeps_its_rules_through_an_upgrade_and_a_restore_and_a_reindex_bring
 
 #[test]
 fn a_backup_with_the_new_rules_waits_for_the_upgrade() {
-    let server = Server::start_at(ClusterVersion::V7);
+    let server = Server::start_at(ClusterVersion::V9);
     let mut saved = definition();
-    saved["settings"]["analysis_rules"] = "8".into();
+    saved["settings"]["analysis_rules"] = "10".into();
     let reply = server.client().with_header("Epochal-Restoring", "true").put("/shop", saved);
     refused(reply, 400, "illegal_argument_exception", "finish the cluster's upgrade");
 }
 
 #[test]
 fn a_template_keeps_its_rules_through_an_upgrade_until_it_is_put_again() {
-    let mut server = Server::start_at(ClusterVersion::V7);
+    let mut server = Server::start_at(ClusterVersion::V9);
     let template = json!({"index_patterns": ["shop-*"], "template": definition()});
-    server.client().put("/_index_template/shops", template.clone()).ok();
+    of_version_7(&server.client()).put("/_index_template/shops", template.clone()).ok();
     server.upgrade();
     let client = server.client();
     client.put("/shop-requested", json!({})).ok();
@@ -89,8 +94,8 @@ fn a_template_keeps_its_rules_through_a_backup_and_a_snapshot() {
         let template = json!({"index_patterns": format!("{name}-*"), "template": definition()});
         client.put(&format!("/_index_template/{name}"), template).ok();
     };
-    let mut server = Server::start_at(ClusterVersion::V7);
-    put(&server.client(), "old");
+    let mut server = Server::start_at(ClusterVersion::V9);
+    put(&of_version_7(&server.client()), "old");
     server.upgrade();
     put(&server.client(), "new");
     let dir = tempfile::tempdir().unwrap();

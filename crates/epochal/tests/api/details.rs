@@ -128,11 +128,11 @@ fn the_length_of_a_text_without_frequencies_is_that_of_its_distinct_words() {
 }
 
 #[test]
-fn frequencies_can_be_turned_off_in_a_field_from_before_version_9() {
-    let mut server = Server::start_at(ClusterVersion::V8);
+fn frequencies_can_be_turned_off_in_a_field_that_has_them() {
+    let mut server = Server::start_at(ClusterVersion::V9);
     let mappings = json!({"properties": {"title": {"type": "text", "index_options": "docs"}}});
     let documents = ["oak table", "oak oak oak oak table lamp"].map(|title| json!({"title": title}));
-    load(&server.client(), json!({"mappings": mappings}), documents);
+    load(&server.client(), json!({"mappings": {"properties": {"title": {"type": "text"}}}}), documents);
     assert_eq!(ids(&server.client().get("/shop/_search?q=title:oak").ok()), ["1", "0"]);
     server.upgrade();
     server.client().put("/shop/_mapping", mappings).ok();
@@ -314,16 +314,6 @@ fn the_first_function_that_applies_guards_the_scripts_of_later_ones() {
         [9.0, 5.0, 2.0, 2.0]
     );
     refused(search("sum"), 400, "script_exception", "");
-}
-
-#[test]
-fn pages_of_addresses_keep_the_order_that_older_gateways_have_until_version_9() {
-    let server = Server::start_at(ClusterVersion::V8);
-    let definition = json!({"mappings": {"properties": {"host": {"type": "ip"}}}});
-    load(&server.client(), definition, ["9.0.0.1", "10.0.0.1"].map(|host| json!({"host": host})));
-    let composite = json!({"sources": [{"h": {"terms": {"field": "host"}}}], "after": {"h": "10.0.0.1"}});
-    let answer = server.client().post("/shop/_search", json!({"aggs": {"a": {"composite": composite}}})).ok();
-    assert_eq!(answer["aggregations"]["a"]["after_key"]["h"], "9.0.0.1");
 }
 
 #[test]

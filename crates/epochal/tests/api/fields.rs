@@ -133,19 +133,15 @@ fn dates_are_read_and_shown_in_their_format() {
 }
 
 #[test]
-fn a_lenient_point_wraps_round_the_world_unless_its_field_is_older_than_version_9() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V8);
+fn a_lenient_point_wraps_round_the_world() {
+    let server = Server::start();
     let mappings = json!({"mappings": {"properties": {"at": {"type": "geo_point", "ignore_malformed": true}}}});
-    server.client().put("/old", mappings.clone()).ok();
-    server.upgrade();
     let client = server.client();
     client.put("/new", mappings).ok();
     let near = json!({"query": {"geo_distance": {"distance": "20km", "at": [13.4, 52.5]}}});
     let beyond_the_pole = json!([-166.6, 127.5]);
     for at in [json!([373.4, 52.5]), json!("52.5,-346.6"), beyond_the_pole, json!({"geohash": "u33d8v"})] {
-        for (index, count) in [("old", 0), ("new", 1)] {
-            client.put(&format!("/{index}/_doc/1"), json!({"at": at})).ok();
-            assert_eq!(client.post(&format!("/{index}/_count"), near.clone()).ok()["count"], count, "{at}");
-        }
+        client.put("/new/_doc/1", json!({"at": at})).ok();
+        assert_eq!(client.post("/new/_count", near.clone()).ok()["count"], 1, "{at}");
     }
 }

@@ -84,7 +84,7 @@ fn the_cluster_describes_itself() {
 
 #[test]
 fn the_settings_of_several_indexes_change_together_or_not_at_all() {
-    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
+    for version in [ClusterVersion::V9, ClusterVersion::NEWEST] {
         let server = Server::start_at(version);
         let client = server.client();
         client.put("/blank", json!({})).ok();

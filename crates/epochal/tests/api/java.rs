@@ -98,7 +98,7 @@ fn a_task_is_rethrottled_and_cancelled_in_its_spelling() {
 
 #[test]
 fn the_error_of_a_keyed_request_has_a_uuid_before_an_upgrade_is_finished() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V8);
+    let server = Server::start_at(epochal_compat::ClusterVersion::V9);
     let client = server.client().with_header("User-Agent", AGENT);
     client.put("/shop/_doc/1", json!({})).ok();
     for (path, status) in [("/shop/_create/1", 409), ("/shop", 400)] {

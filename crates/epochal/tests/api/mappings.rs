@@ -451,15 +451,10 @@ fn in_a_flat_object_only_a_key_with_a_value_of_its_own_exists() {
 
 #[test]
 fn the_final_dots_of_a_key_are_no_part_of_its_fields_name() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let server = Server::start();
     let fields = json!({"No.": {"type": "keyword"}, "parts": {"type": "nested"}});
     server.client().put("/feed", json!({"mappings": {"properties": fields}})).ok();
     let row = json!({"No.": "K7", "Misc...": {"Qty.": 3}, "parts.": [{"Pos.": 1}]});
-    // A replica of the last release would refuse them.
-    for row in [&row, &json!({"No.": "K7"})] {
-        server.client().put("/feed/_doc/1", row.clone()).expect(400);
-    }
-    server.upgrade();
     let client = server.client();
     let count = |query| client.post("/feed/_count", json!({"query": query})).ok()["count"].take();
     client.put("/feed/_doc/1", row.clone()).expect(201);
@@ -613,24 +608,21 @@ fn an_upsert_behind_a_script_that_may_delete_its_document_is_mapped_just_if_it_d
 
 #[test]
 fn the_upsert_of_a_script_gets_no_conflict_from_a_delete_that_overtakes_it() {
-    use epochal_compat::ClusterVersion;
-    for (version, statuses) in [(ClusterVersion::V8, &[200, 201][..]), (ClusterVersion::V9, &[200, 201, 429])] {
-        let server = Server::start_at(version);
-        let (client, rival) = (server.client(), server.client());
-        for round in 0..40 {
-            client.put("/shop/_doc/1", json!({"stock": 1})).ok();
-            let update = json!({"script": "ctx._source.stock++", "upsert": {format!("new{round}"): 1}});
-            let answer = std::thread::scope(|scope| {
-                scope.spawn(|| rival.delete("/shop/_doc/1").ok());
-                client
-                    .post_lines(
-                        "/shop/_bulk",
-                        vec![json!({"update": {"_id": "1"}}), update, json!({"delete": {"_id": "2"}})],
-                    )
-                    .ok()
-            });
-            assert!(statuses.iter().any(|&status| answer["items"][0]["update"]["status"] == status), "{answer}");
-        }
+    let (server, statuses) = (Server::start(), [200, 201, 429]);
+    let (client, rival) = (server.client(), server.client());
+    for round in 0..40 {
+        client.put("/shop/_doc/1", json!({"stock": 1})).ok();
+        let update = json!({"script": "ctx._source.stock++", "upsert": {format!("new{round}"): 1}});
+        let answer = std::thread::scope(|scope| {
+            scope.spawn(|| rival.delete("/shop/_doc/1").ok());
+            client
+                .post_lines(
+                    "/shop/_bulk",
+                    vec![json!({"update": {"_id": "1"}}), update, json!({"delete": {"_id": "2"}})],
+                )
+                .ok()
+        });
+        assert!(statuses.iter().any(|&status| answer["items"][0]["update"]["status"] == status), "{answer}");
     }
 }
 
@@ -683,19 +675,10 @@ fn an_object_is_left_out_like_any_other_malformed_value() {
 }
 
 #[test]
-fn a_doc_count_is_not_mapped_as_a_plain_number_but_stored_ones_stay_editable() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V8);
-    server.client().put("/old/_doc/1", json!({"_doc_count": 5})).ok();
-    server.client().put("/loose", json!({"mappings": {"dynamic": false}})).ok();
-    server.client().put("/loose/_doc/1", json!({"_doc_count": 5})).ok();
-    server.upgrade();
+fn a_doc_count_is_not_mapped_as_a_plain_number() {
+    let server = Server::start();
     let client = server.client();
     refused(client.put("/new/_doc/1", json!({"_doc_count": 5})), 400, "mapper_parsing_exception", "[_doc_count]");
     client.put("/new/_doc/1", json!({"part": {"_doc_count": 5}})).ok();
     client.post("/new/_update/1", json!({"script": "ctx._source._doc_count = 5"})).expect(400);
-
-    client.put("/loose/_mapping", json!({"dynamic": true})).ok();
-    for index in ["old", "loose"] {
-        client.post(&format!("/{index}/_update/1"), json!({"doc": {"price": 7}})).ok();
-    }
 }

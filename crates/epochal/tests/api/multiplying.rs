@@ -247,15 +247,27 @@ fn what_an_analyzer_makes_of_the_prefixes_in_a_query_string_is_charged_for() {
     }
 }
 
+/// As the restore of a backup with those rules does. Analyzers that are added to the index get them too.
+fn create_with_the_rules_of_version_7(client: &Client) {
+    let filter = json!({"type": "pattern_replace", "pattern": "a"});
+    let analysis =
+        json!({"filter": {"first": filter}, "analyzer": {"first": {"tokenizer": "keyword", "filter": ["first"]}}});
+    let mappings = json!({"properties": {"title": {"type": "text", "analyzer": "first"}}});
+    let definition = json!({"settings": {"analysis": analysis}, "mappings": mappings});
+    client.with_header("Epochal-Restoring", "true").put("/older", definition).ok();
+}
+
 /// Only the rules of version 7 take so long. Java's classes need no folding.
 #[test]
 fn patterns_whose_case_would_take_seconds_to_ignore_are_refused() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let server = Server::start();
     let client = server.client();
+    create_with_the_rules_of_version_7(&client);
     let analyze = |patterns: Vec<String>| {
-        let filters = patterns.into_iter().map(|pattern| json!({"type": "pattern_replace", "pattern": pattern}));
-        let body = json!({"text": "a", "tokenizer": "keyword", "filter": Vec::from_iter(filters)});
-        client.post("/_analyze?timeout=30s", body)
+        let filter = |(number, pattern)| (format!("f{number}"), json!({"type": "pattern_replace", "pattern": pattern}));
+        let filters = serde_json::Map::from_iter((0..).zip(patterns).map(filter));
+        let mine = json!({"tokenizer": "keyword", "filter": Vec::from_iter(filters.keys())});
+        client.put("/older/_settings?timeout=30s", json!({"analysis": {"filter": filters, "analyzer": {"mine": mine}}}))
     };
     analyze(vec![r"(?i)[^\p{L}\d]+|[\s\S]x|".to_owned() + &"[^a]".repeat(20)]).ok();
     let wide = [r"\p{Any}", r"[\x00-\x{10ffff}]", "[[^a]b&&c]", r"[a\D]"];
@@ -269,16 +281,17 @@ fn patterns_whose_case_would_take_seconds_to_ignore_are_refused() {
 
 #[test]
 fn the_limit_on_ignoring_case_spares_cheap_classes_and_backups() {
-    let server = Server::start_at(epochal_compat::ClusterVersion::V7);
+    let server = Server::start();
     let client = server.client();
     let with = |pattern: String| {
         let filter = json!({"type": "pattern_replace", "pattern": pattern});
         json!({"settings": {"analysis": {"filter": {"mine": filter}}}})
     };
-    client.put("/cheap?timeout=60s", with(format!("(?i){}", r"\S\W[\s\S]".repeat(20)))).ok();
+    create_with_the_rules_of_version_7(&client);
+    client.put("/older/_settings?timeout=60s", with(format!("(?i){}", r"\S\W[\s\S]".repeat(20)))).ok();
 
     let mut costly = with(format!("(?i){}", r"\p{Any}".repeat(33)));
-    let reply = client.put("/old?timeout=60s", costly.clone());
+    let reply = client.put("/older/_settings?timeout=60s", costly.clone());
     assert!(reply.status == 400 && reply.text.contains("ignore case"), "{}", reply.text);
     let restoring = client.with_header("Epochal-Restoring", "true");
     restoring.put("/old?timeout=5m", costly.clone()).ok();

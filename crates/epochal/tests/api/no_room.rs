@@ -53,7 +53,7 @@ fn create_shop_of_pictures(client: &Client, ids: &[&str], bytes: usize) {
 
 #[test]
 fn patches_without_room_are_applied_once_and_in_their_order_when_they_are_sent_again() {
-    for version in [ClusterVersion::V7, ClusterVersion::V8] {
+    for version in [ClusterVersion::V9, ClusterVersion::NEWEST] {
         let server = Server::start_at(version);
         let client = server.client();
         create_shop_of_pictures(&client, &["1"], 1_000_000);

@@ -103,7 +103,7 @@ fn now_stands_still_under_a_pit_and_within_a_request() {
 
 #[test]
 fn now_stands_still_before_an_upgrade_is_finished_too() {
-    check_that_now_stands_still(&Server::start_at(ClusterVersion::V7));
+    check_that_now_stands_still(&Server::start_at(ClusterVersion::V9));
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn the_slices_of_a_scroll_give_each_document_once_though_it_is_edited_between_th
 
 #[test]
 fn a_point_in_time_keeps_its_slices_through_the_upgrade() {
-    let mut server = Server::start_at(ClusterVersion::V8);
+    let mut server = Server::start_at(ClusterVersion::V9);
     let client = server.client();
     load(&client, json!({}), (0..100).map(|_| json!({"price": 0})));
     let pit = open_pit(&client);
@@ -268,60 +268,37 @@ fn tracking_scores_changes_no_order() {
 }
 
 #[test]
-fn the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_then_go_by_the_id() {
-    for version in [ClusterVersion::V7, ClusterVersion::V8] {
-        let mut server = Server::start_at(version);
-        load(&server.client(), json!({}), (0..200).map(|_| json!({"price": 0})));
-        let read = |client: &Client, id: usize, seen: &mut Vec<Value>| {
-            let mut page =
-                client.post("/shop/_search?scroll=5m", json!({"slice": {"id": id, "max": 4}, "size": 20})).ok();
-            while !hits(&page).is_empty() {
-                seen.extend_from_slice(hits(&page));
-                page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
-            }
-            format!("/_search/scroll/{}", page["_scroll_id"].as_str().unwrap())
-        };
-        // Each slice overlaps only the one before it, as in a pool of two workers.
-        let (mut seen, mut open) = (Vec::new(), None::<String>);
-        for id in 0..4 {
-            if id == 2 {
-                server.upgrade();
-            }
-            if let Some(earlier) = open.replace(read(&server.client(), id, &mut seen)) {
-                server.client().delete(&earlier).ok();
-            }
+fn the_slices_of_a_scroll_agree_before_and_across_the_upgrade_and_go_by_the_id() {
+    let mut server = Server::start_at(ClusterVersion::V9);
+    load(&server.client(), json!({}), (0..200).map(|_| json!({"price": 0})));
+    let read = |client: &Client, id: usize, seen: &mut Vec<Value>| {
+        let mut page = client.post("/shop/_search?scroll=5m", json!({"slice": {"id": id, "max": 4}, "size": 20})).ok();
+        while !hits(&page).is_empty() {
+            seen.extend_from_slice(hits(&page));
+            page = client.post("/_search/scroll", json!({"scroll_id": page["_scroll_id"]})).ok();
         }
-        assert_each_once(&seen, 200, &json!("across the upgrade"));
-
-        let (client, mut seen) = (server.client(), Vec::new());
-        client.delete(&open.unwrap()).ok();
-        for id in 0..4 {
-            read(&client, id, &mut seen);
-            let edit = |n: usize| [json!({"update": {"_id": n.to_string()}}), json!({"doc": {"price": id + 1}})];
-            client.post_lines("/shop/_bulk", (0..200).flat_map(edit)).ok();
-        }
-        assert_each_once(&seen, 200, &json!("afterwards"));
-    }
-}
-
-#[test]
-fn a_slice_is_refused_if_the_earlier_ones_of_its_export_may_have_ended_before_the_upgrade() {
-    let mut server = Server::start_at(ClusterVersion::V8);
-    load(&server.client(), json!({}), (0..50).map(|_| json!({"price": 0})));
-    server.upgrade();
-    let open = |server: &Server, index: &str, id: usize| {
-        server.client().post(
-            &format!("/{index}/_search?scroll=5m&timeout=30s"),
-            json!({"slice": {"id": id, "max": 2}, "size": 50}),
-        )
+        format!("/_search/scroll/{}", page["_scroll_id"].as_str().unwrap())
     };
-    server.client().put("/new/_doc/1", json!({})).ok();
-    open(&server, "new", 1).ok();
-    refused(open(&server, "shop", 1), 400, "illegal_argument_exception", "with slice 0");
-    let first = open(&server, "shop", 0).ok();
-    server.client().delete("/_search/point_in_time/_all").ok();
-    server.restart();
-    assert_each_once(&[hits(&first), hits(&open(&server, "shop", 1).ok())].concat(), 50, &json!("begun again"));
+    // Each slice overlaps only the one before it, as in a pool of two workers.
+    let (mut seen, mut open) = (Vec::new(), None::<String>);
+    for id in 0..4 {
+        if id == 2 {
+            server.upgrade();
+        }
+        if let Some(earlier) = open.replace(read(&server.client(), id, &mut seen)) {
+            server.client().delete(&earlier).ok();
+        }
+    }
+    assert_each_once(&seen, 200, &json!("across the upgrade"));
+
+    let (client, mut seen) = (server.client(), Vec::new());
+    client.delete(&open.unwrap()).ok();
+    for id in 0..4 {
+        read(&client, id, &mut seen);
+        let edit = |n: usize| [json!({"update": {"_id": n.to_string()}}), json!({"doc": {"price": id + 1}})];
+        client.post_lines("/shop/_bulk", (0..200).flat_map(edit)).ok();
+    }
+    assert_each_once(&seen, 200, &json!("afterwards"));
 }
 
 #[test]

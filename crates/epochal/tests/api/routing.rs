@@ -1,7 +1,6 @@
 //! The routing of an alias, and a mapping that requires one.
 
 use super::*;
-use epochal_compat::ClusterVersion;
 
 #[test]
 fn an_alias_gives_its_routing_to_gets_and_writes() {
@@ -59,22 +58,6 @@ fn a_copy_into_an_index_that_requires_a_routing_takes_just_the_documents_that_ha
     client.delete("/shop/_doc/1?routing=7").ok();
     let failures = client.post("/_reindex", copy).expect(400)["failures"].take();
     assert_eq!([&failures[0]["id"], &failures[0]["cause"]["type"]], ["2", "routing_missing_exception"]);
-}
-
-#[test]
-fn what_version_8_does_not_obey_gets_a_warning_until_the_upgrade_is_finished() {
-    let server = Server::start_at(ClusterVersion::V8);
-    let client = server.client();
-    for reply in [
-        client.put("/shop", json!({"aliases": {"ann": {"routing": "7"}}})),
-        client.put("/shop/_alias/bob", json!({"routing": "8"})),
-        client.put("/shop/_mapping", json!({"_routing": {"required": true}})),
-        client.send("POST", "/shop/_close", ""),
-    ] {
-        assert!(reply.header("Warning").is_some_and(|it| it.contains("version 9")), "{reply:?}");
-        reply.ok();
-    }
-    assert_still_serves(&client);
 }
 
 #[test]

@@ -160,8 +160,8 @@ fn a_search_script_reads_the_last_day_of_9999() {
 }
 
 #[test]
-fn searches_and_writes_by_a_query_run_scripts_by_the_rules_of_their_epoch() {
-    let mut server = Server::start_at(epochal_compat::ClusterVersion::V8);
+fn searches_and_writes_by_a_query_run_scripts_alike_through_an_upgrade() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V9);
     let client = server.client();
     client.put("/goods/_doc/1", json!({"listed": "2030-01-31", "tags": ["oak", "sale"]})).ok();
     let pit = json!({"id": client.send("POST", "/goods/_search/point_in_time?keep_alive=5m", "").ok()["pit_id"]});
@@ -171,12 +171,12 @@ fn searches_and_writes_by_a_query_run_scripts_by_the_rules_of_their_epoch() {
         client.post("/goods/_update_by_query", json!({"script": "ctx._source.tags.subList(0, 1).clear()"})).ok();
         source_of(&client, "1")["tags"].take()
     };
-    assert_eq!(day("/goods/_search", json!({"aggs": aggs})), "2030-01-31T00:00:00.000Z");
-    assert_eq!(tags_after_an_edit(), json!(["oak", "sale"]));
+    assert_eq!(day("/goods/_search", json!({"aggs": aggs})), "2030-01-31T00:00Z");
+    assert_eq!(tags_after_an_edit(), json!(["sale"]));
 
     server.upgrade();
-    assert_eq!(day("/_search", json!({"aggs": aggs, "pit": pit})), "2030-01-31T00:00:00.000Z");
-    assert_eq!(tags_after_an_edit(), json!(["sale"]));
+    assert_eq!(day("/_search", json!({"aggs": aggs, "pit": pit})), "2030-01-31T00:00Z");
+    assert_eq!(tags_after_an_edit(), json!([]));
     assert_eq!(day("/goods/_search", json!({"aggs": aggs})), "2030-01-31T00:00Z");
 }
 

@@ -2,7 +2,6 @@
 //!
 //! `recorded/searches.ndjson` holds one search a line, and `recorded/answers.ndjson` OpenSearch's answer to each.
 //! After adding a search, start the benchmark's OpenSearch peer and run this module with `RECORD_FROM` set to its URL.
-//! Some folders also have the answers of the last release, which `RECORD_RELEASE_FROM` records in the same way.
 
 use super::*;
 use epochal_compat::ClusterVersion;
@@ -10,7 +9,6 @@ use std::fs;
 
 const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/recorded");
 const ANSWERS: &str = "answers.ndjson";
-const RELEASED_ANSWERS: &str = "answers-of-version-7.ndjson";
 
 fn read_lines(folder: &str, name: &str) -> Vec<Value> {
     let text = fs::read_to_string(format!("{folder}/{name}")).unwrap();
@@ -90,7 +88,7 @@ fn an_epoch_from_before_an_upgrade_is_searched_as_the_last_release_did() {
 }
 
 #[test]
-fn flat_keys_empty_ranges_and_price_bands_become_opensearchs_with_an_upgrade() {
+fn flat_keys_empty_ranges_and_price_bands_are_opensearchs_through_an_upgrade() {
     record("RECORD_FROM", &format!("{RECORDED}/edges"), "edges", ANSWERS);
     compare_through_an_upgrade("edges");
 }
@@ -130,16 +128,15 @@ fn each_bucket_of_prices_holds_what_its_filter_finds() {
 
 fn compare_through_an_upgrade(index: &str) {
     let folder = &format!("{RECORDED}/{index}");
-    record("RECORD_RELEASE_FROM", folder, index, RELEASED_ANSWERS);
-    let mut server = Server::start_at(ClusterVersion::V7);
+    let mut server = Server::start_at(ClusterVersion::V9);
     load(&server.client(), folder, index, 240);
     let pit = server.client().send("POST", &format!("/{index}/_search/point_in_time?keep_alive=10m"), "").ok();
-    compare(&server.client(), folder, index, RELEASED_ANSWERS, None);
+    compare(&server.client(), folder, index, ANSWERS, None);
 
     server.upgrade();
     // Any write makes an epoch of the new version.
     server.client().put("/another", json!({})).ok();
-    compare(&server.client(), folder, index, RELEASED_ANSWERS, Some(&pit["pit_id"]));
+    compare(&server.client(), folder, index, ANSWERS, Some(&pit["pit_id"]));
     compare(&server.client(), folder, index, ANSWERS, None);
 }
 

@@ -91,29 +91,23 @@ fn a_text_finds_itself_though_it_is_a_synonym_with_a_stop_word() {
 
 #[test]
 fn no_shingle_of_a_search_box_begins_with_a_stop_word_and_the_end_of_a_text_fills_a_last_one() {
-    for version in [ClusterVersion::V8, ClusterVersion::V9] {
-        let mut server = Server::start_at(version);
-        let texts = ["the table", "oak table", "oak table top", "oak of the pine top", "oak of pine top"];
-        load(&server.client(), json!({"type": "search_as_you_type", "analyzer": "stop"}), &texts);
-        if version == ClusterVersion::V8 {
-            upgrade(&mut server);
-        }
-        let client = server.client();
-        for (kind, text, expected) in [
-            ("match_bool_prefix", "of ta", &[][..]),
-            ("match_bool_prefix", "table of", &[]),
-            ("match_phrase_prefix", "of ta", &[]),
-            ("match_phrase_prefix", "table of pi", &["oak table", "oak table top", "the table"]),
-            ("match_phrase_prefix", "the oak ta", &["oak table", "oak table top"]),
-            ("match_phrase_prefix", "table of", &["oak table", "oak table top", "the table"]),
-            ("match_phrase_prefix", "oak table of", &["oak table", "oak table top"]),
-        ] {
-            assert_eq!(found(&client, kind, "._2gram", json!(text)), expected, "{text}");
-        }
-        // An older field has not kept the widths of its gaps.
-        let wide = found(&client, "match_phrase", "._2gram", json!("oak of the pine top"));
-        assert_eq!(wide, ["oak of pine top", "oak of the pine top"][usize::from(version == ClusterVersion::V9)..]);
+    let server = Server::start_at(ClusterVersion::V9);
+    let texts = ["the table", "oak table", "oak table top", "oak of the pine top", "oak of pine top"];
+    load(&server.client(), json!({"type": "search_as_you_type", "analyzer": "stop"}), &texts);
+    let client = server.client();
+    for (kind, text, expected) in [
+        ("match_bool_prefix", "of ta", &[][..]),
+        ("match_bool_prefix", "table of", &[]),
+        ("match_phrase_prefix", "of ta", &[]),
+        ("match_phrase_prefix", "table of pi", &["oak table", "oak table top", "the table"]),
+        ("match_phrase_prefix", "the oak ta", &["oak table", "oak table top"]),
+        ("match_phrase_prefix", "table of", &["oak table", "oak table top", "the table"]),
+        ("match_phrase_prefix", "oak table of", &["oak table", "oak table top"]),
+    ] {
+        assert_eq!(found(&client, kind, "._2gram", json!(text)), expected, "{text}");
     }
+    let wide = found(&client, "match_phrase", "._2gram", json!("oak of the pine top"));
+    assert_eq!(wide, ["oak of the pine top"]);
 }
 
 #[test]
@@ -154,41 +148,37 @@ fn a_phrase_of_shingles_finds_each_reading_whatever_its_length() {
     }
 }
 
-/// Here the first of each two answers is that of `bb576157`.
 #[test]
-fn an_epoch_from_before_version_9_keeps_the_answers_that_an_older_gateway_gives() {
-    let mut server = Server::start_at(ClusterVersion::V8);
+fn an_index_and_a_point_in_time_keep_their_answers_through_an_upgrade() {
+    let mut server = Server::start_at(ClusterVersion::V9);
     let field = json!({"type": "search_as_you_type", "analyzer": "marked", "fields": {"flat": {"type": "text", "analyzer": "flat"}}});
     load(&server.client(), field, &["oak cup", "adidas oak cot", "nightstand oak"]);
     let pit =
         json!({"id": server.client().send("POST", "/shop/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"]});
     let query = |query| json!({"query": query});
-    let cases: [(_, &[&str], &[&str]); 6] = [
+    let cases: [(_, &[&str]); 6] = [
         (
             query(json!({"match_phrase_prefix": {"a": {"query": "oak c", "max_expansions": 1}}})),
-            &["adidas oak cot"],
             &["oak cup", "adidas oak cot"],
         ),
-        (query(json!({"prefix": {"a": "oak cu"}})), &[], &["oak cup"]),
-        (query(json!({"match": {"a": "adidas"}})), &[], &["adidas oak cot"]),
-        (query(json!({"match_phrase": {"a.flat": {"query": "oak table", "slop": 1}}})), &[], &["nightstand oak"]),
+        (query(json!({"prefix": {"a": "oak cu"}})), &["oak cup"]),
+        (query(json!({"match": {"a": "adidas"}})), &["adidas oak cot"]),
+        (query(json!({"match_phrase": {"a.flat": {"query": "oak table", "slop": 1}}})), &["nightstand oak"]),
         (
             query(
                 json!({"more_like_this": {"fields": ["a.f*"], "like": "cup", "min_term_freq": 1, "min_doc_freq": 1}}),
             ),
-            &[],
             &["oak cup"],
         ),
         (
             json!({"query": {"match": {"a": "cup cot"}}, "sort": "n", "track_scores": true}),
-            &["oak cup", "adidas oak cot"],
             &["adidas oak cot", "oak cup"],
         ),
     ];
     upgrade(&mut server);
-    for (mut search, before, after) in cases {
-        assert_eq!(ids(&server.client().post("/shop/_search", search.clone()).ok()), after, "{search}");
+    for (mut search, expected) in cases {
+        assert_eq!(ids(&server.client().post("/shop/_search", search.clone()).ok()), expected, "{search}");
         search["pit"] = pit.clone();
-        assert_eq!(ids(&server.client().post("/_search", search.clone()).ok()), before, "{search}");
+        assert_eq!(ids(&server.client().post("/_search", search.clone()).ok()), expected, "{search}");
     }
 }

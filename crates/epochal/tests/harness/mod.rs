@@ -6,12 +6,14 @@
 #![allow(dead_code, unused_imports, reason = "each test file uses a part of this")]
 
 mod client;
+mod fixtures;
 mod ledger;
 mod ports;
 mod postings;
 mod recording;
 
 pub use client::{Client, Reply};
+pub use fixtures::{DELETED, FLUSHED, LOGGED, fixture, listing, search_write_and_upgrade};
 pub use ledger::{Ledger, under_load};
 pub use ports::Ports;
 pub use postings::{assert_all_can_be_removed, checkpoint_of, groups_in};
@@ -32,12 +34,21 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The binary under test.
 pub fn epochal() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_epochal"))
+    Command::new(this_build())
+}
+
+pub fn this_build() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_epochal"))
 }
 
 /// The same, passing for the build whose newest version is this.
 pub fn epochal_at(version: ClusterVersion) -> Command {
-    let mut command = epochal();
+    passing_for(this_build(), version)
+}
+
+/// Likewise for any program.
+pub fn passing_for(program: &Path, version: ClusterVersion) -> Command {
+    let mut command = Command::new(program);
     command.env("EPOCHAL_MAX_VERSION", version.to_string());
     command
 }
@@ -106,6 +117,7 @@ pub struct Server {
     process: Child,
     ports: Ports,
     dir: TempDir,
+    program: PathBuf,
     version: ClusterVersion,
 }
 
@@ -117,23 +129,24 @@ impl Server {
 
     /// The same, passing for the build whose newest version is this.
     pub fn start_at(version: ClusterVersion) -> Server {
-        Server::start_in(TempDir::new().unwrap(), version)
+        Server::start_program(this_build(), version, None)
     }
 
     /// The same, on a copy of a data directory.
     pub fn start_from(data: &Path) -> Server {
-        let dir = TempDir::new().unwrap();
-        copy_files(data, &dir.path().join("data"));
-        Server::start_in(dir, ClusterVersion::NEWEST)
+        Server::start_program(this_build(), ClusterVersion::NEWEST, Some(data))
     }
 
     pub fn data(&self) -> PathBuf {
         self.dir.path().join("data")
     }
 
-    fn start_in(dir: TempDir, version: ClusterVersion) -> Server {
-        let ports = Ports::claim();
-        let mut server = Server { process: Server::spawn(&ports, dir.path(), version), ports, dir, version };
+    /// Any program, passing for the build whose newest version is this, on a copy of a data directory or on none.
+    pub fn start_program(program: &Path, version: ClusterVersion, data: Option<&Path>) -> Server {
+        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+        data.inspect(|data| copy_files(data, &dir.path().join("data")));
+        let process = Server::spawn(program, &ports, dir.path(), version);
+        let mut server = Server { process, ports, dir, program: program.into(), version };
         server.wait_serving();
         server
     }
@@ -145,22 +158,31 @@ impl Server {
     /// Kills it, starts it on the same data, and returns once it serves.
     pub fn restart(&mut self) {
         self.kill();
-        self.process = Server::spawn(&self.ports, self.dir.path(), self.version);
+        self.process = Server::spawn(&self.program, &self.ports, self.dir.path(), self.version);
         self.wait_serving();
+    }
+
+    /// Restarts it as another program, or as one that passes for another build.
+    pub fn restart_as(&mut self, program: &Path, version: ClusterVersion) {
+        (self.program, self.version) = (program.into(), version);
+        self.restart();
     }
 
     /// Restarts it as the newest build, and finishes the upgrade.
     pub fn upgrade(&mut self) {
-        self.version = ClusterVersion::NEWEST;
-        self.restart();
+        self.restart_as(this_build(), ClusterVersion::NEWEST);
+        self.finish_upgrade();
+    }
+
+    pub fn finish_upgrade(&self) {
         wait_until("the upgrade is finished", || {
             self.client().send("POST", "/_epochal/upgrade/finish", "").status == 200
         });
     }
 
-    fn spawn(ports: &Ports, dir: &Path, version: ClusterVersion) -> Child {
+    fn spawn(program: &Path, ports: &Ports, dir: &Path, version: ClusterVersion) -> Child {
         let log = File::options().create(true).append(true).open(dir.join("log")).unwrap();
-        let mut command = epochal_at(version);
+        let mut command = passing_for(program, version);
         command.args(["serve", "--port", &ports.first.to_string(), "--dir"]).arg(dir.join("data"));
         command.args(["--threads", "2"]).stderr(log).spawn().unwrap()
     }

@@ -1,6 +1,7 @@
 //! What a release stored and answered, as `tools/release/record` left it in `tests/formats/releases`.
 
-use super::{Client, Cluster, Ports, copy_files, read_nodes, stdout};
+use super::{Client, Cluster, Ports, Server, assert_all_can_be_removed, copy_files, read_nodes, stdout};
+use epochal_compat::{ClusterVersion, Supported};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -202,5 +203,50 @@ pub fn differences(path: &str, expected: &Value, actual: &Value, ignored: &[&str
         }
         _ if path.ends_with("_score") && expected.as_f64().zip(actual.as_f64()).is_some_and(is_close) => Vec::new(),
         _ => vec![format!("{path}: {:.150} is now {actual}", expected.to_string())],
+    }
+}
+
+fn version(client: &Client) -> ClusterVersion {
+    serde_json::from_value(client.get("/_epochal/status").ok()["cluster_version"].take()).unwrap()
+}
+
+impl Recording {
+    /// Leaves out the requests under the release's points in time and scrolls, for when those have been closed.
+    pub fn without_pins(mut self) -> Recording {
+        self.exchanges.retain(|it| !it.body.contains(r#""pit""#) && it.path != "/_search/scroll");
+        self
+    }
+
+    /// Checks this build's server on the recorded directory, before and after the upgrade is finished. It removes everything.
+    pub fn assert_node_is_whole(&self, mut server: Server) {
+        let client = server.client();
+        assert_eq!(version(&client), Supported::BUILD.oldest);
+        self.compare(&client, Brought::InPlace);
+
+        server.upgrade();
+        self.compare(&client, Brought::InPlace);
+        server.restart();
+        assert_eq!(version(&client), ClusterVersion::NEWEST);
+        self.compare(&client, Brought::InPlace);
+        assert_all_can_be_removed(self, Brought::InPlace, &client, &[server.data()], || server.kill());
+    }
+
+    /// Likewise for the recorded cluster, which this build runs.
+    pub fn assert_cluster_is_whole(&self, cluster: &Cluster) {
+        let compare = || (0..3).for_each(|node| self.compare(&cluster.client(node), Brought::InPlace));
+        let client = cluster.client(0);
+        assert_eq!(version(&client), Supported::BUILD.oldest);
+        let split_terms = client.get("/_epochal/status").ok()["split_terms"].take();
+        assert!(split_terms.as_array().unwrap().iter().any(|it| it["term"] == "sale" && it["pieces"][1].is_number()));
+        compare();
+
+        stdout(cluster.run(&["nodes", "finish-upgrade"]));
+        compare();
+        cluster.down();
+        cluster.up();
+        assert_eq!(version(&client), ClusterVersion::NEWEST);
+        compare();
+        assert_all_can_be_removed(self, Brought::InPlace, &client, &cluster.data(), || cluster.down());
+        cluster.assert_no_errors_are_logged();
     }
 }

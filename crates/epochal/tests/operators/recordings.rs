@@ -1,52 +1,11 @@
 //! All that each release stored is still there in this build, before and after the upgrade is finished, and can be removed.
 //!
-//! The directories of 2cfd397 need that release's program, so `tests/releases` has those.
+//! The directories of all but the last release need an earlier program, so `tests/releases` has those.
 
 use crate::harness::{
-    Brought, Client, Cluster, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
+    Brought, Cluster, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
 };
-use epochal_compat::ClusterVersion;
 use serde_json::json;
-
-fn version(client: &Client) -> ClusterVersion {
-    serde_json::from_value(client.get("/_epochal/status").ok()["cluster_version"].take()).unwrap()
-}
-
-fn open_a_node(commit: &str, opens_at: ClusterVersion) {
-    let recording = Recording::of_node(commit);
-    let mut server = Server::start_from(&recording.data());
-    let client = server.client();
-    assert_eq!(version(&client), opens_at);
-    recording.compare(&client, Brought::InPlace);
-
-    server.upgrade();
-    recording.compare(&client, Brought::InPlace);
-    server.restart();
-    assert_eq!(version(&client), ClusterVersion::NEWEST);
-    recording.compare(&client, Brought::InPlace);
-    assert_all_can_be_removed(&recording, Brought::InPlace, &client, &[server.data()], || server.kill());
-}
-
-fn open_a_cluster(commit: &str, opens_at: ClusterVersion) {
-    let recording = Recording::of_cluster(commit);
-    let cluster = recording.cluster();
-    let compare = || (0..3).for_each(|node| recording.compare(&cluster.client(node), Brought::InPlace));
-    let client = cluster.client(0);
-    cluster.up();
-    assert_eq!(version(&client), opens_at);
-    let split_terms = client.get("/_epochal/status").ok()["split_terms"].take();
-    assert!(split_terms.as_array().unwrap().iter().any(|it| it["term"] == "sale" && it["pieces"][1].is_number()));
-    compare();
-
-    stdout(cluster.run(&["nodes", "finish-upgrade"]));
-    compare();
-    cluster.down();
-    cluster.up();
-    assert_eq!(version(&client), ClusterVersion::NEWEST);
-    compare();
-    assert_all_can_be_removed(&recording, Brought::InPlace, &client, &cluster.data(), || cluster.down());
-    cluster.assert_no_errors_are_logged();
-}
 
 fn restore(commit: &str) {
     let recording = Recording::of_cluster(commit);
@@ -65,22 +24,32 @@ fn restore_from_the_repository(commit: &str, snapshot: Option<&str>) {
 }
 
 #[test]
-fn a_node_of_bb576157_opens_whole() {
-    open_a_node("bb576157", ClusterVersion::V8);
+fn a_node_of_b6cd905b_opens_whole() {
+    let recording = Recording::of_node("b6cd905b");
+    recording.assert_node_is_whole(Server::start_from(&recording.data()));
 }
 
 #[test]
-fn a_cluster_of_bb576157_opens_whole() {
-    open_a_cluster("bb576157", ClusterVersion::V8);
+fn a_cluster_of_b6cd905b_opens_whole() {
+    let recording = Recording::of_cluster("b6cd905b");
+    let cluster = recording.cluster();
+    cluster.up();
+    recording.assert_cluster_is_whole(&cluster);
 }
 
 #[test]
-fn a_template_of_bb576157_has_kept_the_filter_of_its_alias() {
-    let server = Server::start_from(&Recording::of_node("bb576157").data());
-    let client = server.client();
-    client.put("/logs-2", json!({})).ok();
-    let aliases = client.get("/logs-2/_alias").ok()["logs-2"]["aliases"].take();
-    assert_eq!(aliases["errors"], json!({"filter": {"term": {"level": "error"}}}));
+fn a_backup_of_b6cd905b_is_restored_whole() {
+    restore("b6cd905b");
+}
+
+#[test]
+fn a_snapshot_of_b6cd905b_is_restored_whole() {
+    restore_from_the_repository("b6cd905b", Some("last"));
+}
+
+#[test]
+fn a_continuous_backup_of_b6cd905b_is_restored_whole() {
+    restore_from_the_repository("b6cd905b", None);
 }
 
 #[test]
@@ -98,29 +67,43 @@ fn a_continuous_backup_of_bb576157_is_restored_whole() {
     restore_from_the_repository("bb576157", None);
 }
 
+/// That release saved a template without the filters of its aliases.
 #[test]
-fn a_node_of_b2e1ba4_opens_whole() {
-    open_a_node("b2e1ba4", ClusterVersion::V7);
-}
+fn what_bb576157_saved_takes_no_filter_from_a_template_of_its_own_cluster() {
+    let recording = Recording::of_cluster("bb576157");
+    let lost = recording.cluster();
+    let cluster = Cluster::start_with(&["--snapshot-folder", lost.snapshots().to_str().unwrap()]);
+    let client = cluster.client(0);
+    let aliases = json!({"logs": {}, "errors": {"filter": {"term": {"level": "error"}}}});
+    let put_template = |priority: u64| {
+        let mappings = json!({"properties": {"level": {"type": "keyword"}}});
+        let template = json!({"settings": {"number_of_shards": 16}, "mappings": mappings, "aliases": aliases});
+        client
+            .put(
+                "/_index_template/logs",
+                json!({"index_patterns": ["logs-*"], "priority": priority, "template": template}),
+            )
+            .ok();
+    };
+    let assert_kept = |index: &str| {
+        assert_eq!(client.get("/_index_template/logs").ok()["index_templates"][0]["index_template"]["priority"], 5);
+        client.put(&format!("/{index}/_doc/1"), json!({"level": "info"})).ok();
+        assert_eq!(client.get(&format!("/{index}/_alias")).ok()[index]["aliases"], aliases);
+    };
+    put_template(5);
+    stdout(cluster.run(&["restore", recording.backup().to_str().unwrap()]));
+    assert_kept("logs-after-the-backup");
 
-#[test]
-fn a_cluster_of_b2e1ba4_opens_whole() {
-    open_a_cluster("b2e1ba4", ClusterVersion::V7);
+    put_template(6);
+    client.put("/_snapshot/vault", json!({"type": "fs", "settings": {"location": "vault", "readonly": true}})).ok();
+    let body = json!({"indices": "-*", "include_global_state": true});
+    client.post("/_snapshot/vault/last/_restore?wait_for_completion=true", body).ok();
+    assert_kept("logs-after-the-snapshot");
 }
 
 #[test]
 fn a_backup_of_b2e1ba4_is_restored_whole() {
     restore("b2e1ba4");
-}
-
-#[test]
-fn a_node_of_de33e19_opens_whole() {
-    open_a_node("de33e19", ClusterVersion::V7);
-}
-
-#[test]
-fn a_cluster_of_de33e19_opens_whole() {
-    open_a_cluster("de33e19", ClusterVersion::V7);
 }
 
 #[test]
@@ -134,14 +117,23 @@ fn a_backup_of_2cfd397_is_restored_whole() {
 }
 
 #[test]
-fn directories_of_2cfd397_are_left_as_they_are_and_the_refusal_names_the_migration() {
-    let node = Recording::of_node("2cfd397");
-    let cluster = Recording::of_cluster("2cfd397").cluster();
-    let contents = || [node.data(), cluster.dir.path().join("data")].map(|dir| files(&dir));
-    let before = contents();
-    let mut serve = epochal();
-    serve.args(["serve", "--port", &cluster.ports.first.to_string(), "--dir"]).arg(node.data());
-    assert_refused(serve.output().unwrap(), "`epochal migrate ");
-    assert_refused(cluster.run(&["cluster", "up"]), "`epochal migrate ");
-    assert!(contents() == before, "a refused directory was changed");
+fn older_directories_are_left_as_they_are_and_the_refusal_names_the_way() {
+    let through_the_last = "start release 0.9 on every node";
+    let ways = [
+        ("2cfd397", "`epochal migrate "),
+        ("de33e19", through_the_last),
+        ("b2e1ba4", through_the_last),
+        ("bb576157", through_the_last),
+    ];
+    for (commit, way) in ways {
+        let node = Recording::of_node(commit);
+        let cluster = Recording::of_cluster(commit).cluster();
+        let contents = || [node.data(), cluster.dir.path().join("data")].map(|dir| files(&dir));
+        let before = contents();
+        let mut serve = epochal();
+        serve.args(["serve", "--port", &cluster.ports.first.to_string(), "--dir"]).arg(node.data());
+        assert_refused(serve.output().unwrap(), way);
+        assert_refused(cluster.run(&["cluster", "up"]), way);
+        assert!(contents() == before, "a refused directory of {commit} was changed");
+    }
 }

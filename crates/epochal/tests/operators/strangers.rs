@@ -226,41 +226,6 @@ fn a_write_by_an_alias_waits_for_the_restore_or_the_copy_that_will_give_it() {
 }
 
 #[test]
-fn a_restore_that_version_7_left_unfinished_stays_so_after_the_upgrade() {
-    let mut server = Server::start_at(ClusterVersion::V7);
-    let client = server.client();
-    let indexes =
-        [("closed", '$', Some(true)), ("rules_suspended", '=', Some(true)), ("open", '~', None), ("whole", '@', None)];
-    for (name, digit, takes_writes) in indexes {
-        let aliases = json!({format!("{}{digit}", "~".repeat(42)): {"is_write_index": takes_writes}});
-        client.put(&format!("/{name}"), json!({"mappings": {"dynamic": false}, "aliases": aliases})).ok();
-    }
-    let taken = |source: serde_json::Value| {
-        indexes.map(|(name, ..)| client.post(&format!("/{name}/_doc"), source.clone()).status == 201)
-    };
-    let assert_refusals = || {
-        assert_eq!(taken(json!({})), [false, true, true, true]);
-        assert_eq!(taken(json!({"colour": "red"})), [false, false, true, true]);
-    };
-    assert_refusals();
-    server.upgrade();
-    client.put("/whole/_doc/1", json!({})).ok();
-    assert_refusals();
-    let fills = ["closed", "rules_suspended", "open"]
-        .map(|it| json!({"index": it, "phase": it, "running": false, "aliases": {}}));
-    assert_eq!(client.get("/_epochal/fills").ok()["fills"], json!(fills));
-    client.get("/_alias/~~~*").expect(400);
-    assert!(client.put("/old", json!({"aliases": {"~".repeat(43): {}}})).text.contains("an earlier release"));
-
-    let dir = tempfile::tempdir().unwrap();
-    let backup = epochal().arg("backup").arg(dir.path()).args(["--url", &client.url]).output().unwrap();
-    let notes = String::from_utf8_lossy(&backup.stderr);
-    assert_eq!(indexes.map(|(name, ..)| notes.contains(&format!("not finished {name}"))), [true, true, true, false]);
-    client.delete("/_epochal/fills/closed").ok();
-    assert_eq!(taken(json!({"colour": "red"})), [true, false, true, true]);
-}
-
-#[test]
 fn a_patch_or_a_null_during_a_restore_is_found_by_all_of_its_fields_or_refused() {
     let server = Server::start();
     let client = server.client();
@@ -567,40 +532,6 @@ fn a_restore_or_a_copy_replaces_no_write_of_a_client_at_any_moment() {
 }
 
 #[test]
-fn a_restore_or_a_copy_changes_nothing_in_a_cluster_of_version_7() {
-    let servers = [Server::start(), Server::start_at(ClusterVersion::V7)];
-    let [source, target] = servers.each_ref().map(Server::client);
-    let dir = tempfile::tempdir().unwrap();
-    source.put("/shop/_doc/1", json!({"price": 1})).ok();
-    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
-    let from = format!("{}/shop", source.url);
-    for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
-        let run = |url: &str| epochal().args(command).args(["--url", url]).output().unwrap();
-        assert!(complaint(run(&target.url)).contains("the cluster is at version 7"));
-        target.get("/shop").expect(404);
-    }
-}
-
-#[test]
-fn the_alias_of_an_unfinished_restore_is_found_only_by_who_asks_for_it() {
-    let server = Server::start_at(ClusterVersion::V7);
-    let client = server.client();
-    let alias = format!("~~~{}", "=@$~".repeat(10));
-    client.put("/shop", json!({"aliases": {&alias: {}, "~~~of-a-client": {}}})).ok();
-    client.put("/shop/_doc/1", json!({})).ok();
-    client.put("/logs-1/_doc/1", json!({})).ok();
-    assert_eq!(client.post("/*-1/_delete_by_query", json!({"query": {"match_all": {}}})).ok()["deleted"], 1);
-    let dir = tempfile::tempdir().unwrap();
-    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &client.url]).output().unwrap());
-    let manifest = std::fs::read_to_string(dir.path().join("manifest.json")).unwrap();
-    for listing in ["/_alias", "/_cat/aliases", "/shop"].map(|path| client.get(path).text).iter().chain([&manifest]) {
-        assert!(listing.contains("of-a-client") && !listing.contains(&alias), "{listing}");
-    }
-    client.delete("/*/_alias/*").ok();
-    assert_eq!(client.get("/_alias/~~~*").ok(), json!({"shop": {"aliases": {&alias: {}}}}));
-}
-
-#[test]
 fn a_restore_or_a_copy_whose_fill_is_cancelled_is_complete_or_fails() {
     let remove = |client: &Client, is_due| {
         if is_due {
@@ -633,7 +564,7 @@ fn an_order_that_one_cluster_has_not_taken_is_not_given_to_another() {
 
 #[test]
 fn an_order_that_is_held_up_before_its_gateway_undoes_no_later_one() {
-    for version in [ClusterVersion::V7, ClusterVersion::NEWEST] {
+    for version in [ClusterVersion::V9, ClusterVersion::NEWEST] {
         let server = Server::start_at(version);
         let client = server.client();
         let set =

@@ -6,13 +6,16 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
-mod damage;
+mod leftovers;
 mod migration;
+mod older_data;
 mod packages;
 mod rolling;
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+
+const LAST: &str = "b6cd905b";
 
 /// The program of a release.
 fn release(commit: &str) -> PathBuf {

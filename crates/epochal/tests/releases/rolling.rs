@@ -1,4 +1,4 @@
-//! A cluster of each release that this build can serve beside, with real data, is upgraded node by node while it serves.
+//! A cluster of the last release, with real data, is upgraded node by node while it serves.
 //!
 //! `EPOCHAL_UPGRADE_DOCUMENTS` says how many documents it holds, and `tools/release/check-upgrade` sets that.
 
@@ -6,7 +6,7 @@ use crate::harness::{
     Brought, Client, Cluster, Recording, assert_all_can_be_removed, differences, epochal, wait_until,
 };
 use crate::packages::{Edited, Packages, answers, pin};
-use crate::{release, run};
+use crate::{LAST, release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::Value;
 use std::process::Command;
@@ -28,19 +28,10 @@ struct Upgrade {
 }
 
 #[test]
-fn a_cluster_of_b2e1ba4_is_upgraded_while_it_serves_and_is_whole_afterwards() {
-    upgrade_from("b2e1ba4");
-}
-
-#[test]
-fn a_cluster_of_bb576157_is_upgraded_while_it_serves_and_is_whole_afterwards() {
-    upgrade_from("bb576157");
-}
-
-fn upgrade_from(commit: &str) {
-    let program = release(commit);
+fn a_cluster_of_the_last_release_is_upgraded_while_it_serves_and_is_whole_afterwards() {
+    let program = release(LAST);
     let old = || Command::new(&program);
-    let recording = Recording::of_cluster(commit).beside("packages");
+    let recording = Recording::of_cluster(LAST).beside("packages");
     let cluster = recording.cluster();
     run(old(), &cluster, &["cluster", "up"]);
     run(old(), &cluster, &["cluster", "add", "--nodes", "3"]);

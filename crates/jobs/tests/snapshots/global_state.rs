@@ -36,7 +36,7 @@ async fn save_templates(rig: &Rig<'_>) -> Json {
 
 #[test]
 fn a_restore_whose_template_clashes_replaces_none() {
-    for shape in [shape, shape_at_version_8] {
+    for shape in [shape, || shape().of_previous_build()] {
         for_seeds(1, shape, async |rig| {
             save_templates(rig).await;
             let body = json!({"indices": "shop*", "include_global_state": true});

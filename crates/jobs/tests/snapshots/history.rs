@@ -144,8 +144,8 @@ fn a_replay_that_is_taken_over_writes_each_change_under_its_own_mapping() {
 }
 
 #[test]
-fn a_change_that_is_undone_at_once_is_restored_or_before_version_9_refused() {
-    for (shape, must_restore) in [(shape as fn() -> Shape, true), (shape_at_version_8, false)] {
+fn a_change_that_is_undone_at_once_is_restored() {
+    for shape in [shape, || shape().of_previous_build()] {
         for_seeds(1, shape, async |rig| {
             rig.load("shop", 1).await;
             add_hourly_vault(rig).await;
@@ -163,11 +163,8 @@ fn a_change_that_is_undone_at_once_is_restored_or_before_version_9_refused() {
                 rig.must("DELETE /shop", "").await;
                 let body = json!({"epoch": epoch, "indices": "shop,brief*"}).to_string();
                 let (status, _) = rig.insist("POST /_snapshot/vault/_restore?wait_for_completion=true", &body).await;
-                assert_eq!([status == 200, is_listed(rig, epoch).await], [must_restore; 2], "{path}");
-                match must_restore {
-                    true => _ = rig.must(&format!("DELETE {path}"), "").await,
-                    false => rig.load("shop", 1).await,
-                }
+                assert_eq!([status == 200, is_listed(rig, epoch).await], [true; 2], "{path}");
+                rig.must(&format!("DELETE {path}"), "").await;
             }
             remove_vault(rig).await;
         });
@@ -186,24 +183,6 @@ fn the_epoch_of_a_snapshot_without_the_global_state_is_restored_with_it() {
         let body = json!({"epoch": epoch, "indices": "-*", "include_global_state": true});
         run(rig, "POST /_snapshot/vault/_restore", body).await.unwrap();
         rig.get("/_index_template/logs").await;
-        remove_vault(rig).await;
-    });
-}
-
-/// From cluster version 9, an index cannot become stricter.
-#[test]
-fn a_log_is_replayed_across_a_default_that_became_stricter_than_its_documents() {
-    for_seeds(1, shape_at_version_8, async |rig| {
-        rig.load("shop", 1).await;
-        rig.must("PUT /shop/_doc/quoted", json!({"n": "7"})).await;
-        add_hourly_vault(rig).await;
-        rig.must("PUT /shop/_settings", json!({"mapping": {"ignore_malformed": true, "coerce": false}})).await;
-        sleep(10 * SECOND).await;
-        let epoch = rig.must("PUT /shop/_doc/later", json!({"n": 7})).await["_epoch"].as_u64().unwrap();
-        rig.until("the backup goes on", async || is_listed(rig, epoch).await).await;
-        rig.must("DELETE /shop", "").await;
-        run(rig, "POST /_snapshot/vault/_restore", json!({"epoch": epoch, "indices": "shop"})).await.unwrap();
-        assert_eq!(rig.get("/shop/_count?q=n:7").await["count"], 2);
         remove_vault(rig).await;
     });
 }

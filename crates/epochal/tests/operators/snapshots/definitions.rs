@@ -51,17 +51,6 @@ fn no_key_is_reserved() {
 }
 
 #[test]
-fn a_doc_count_from_before_version_9_is_restored() {
-    let (old, backup) = (crate::harness::Server::start_at(epochal_compat::ClusterVersion::V8), TempDir::new().unwrap());
-    old.client().put("/loose", json!({"mappings": {"dynamic": false}})).ok();
-    for index in ["loose", "mapped"] {
-        old.client().put(&format!("/{index}/_doc/1"), json!({"_doc_count": 5})).ok();
-    }
-    run("backup", backup.path(), &old.client());
-    check(|client| run("restore", backup.path(), client));
-}
-
-#[test]
 fn a_similarity_stays_while_a_field_or_a_dynamic_template_names_it() {
     check(|client| {
         let field = json!({"type": "text", "similarity": "flat"});
