@@ -6,6 +6,7 @@ of one lane. The longest jobs start first, so that the run does not end with one
 
 import os
 import queue
+import signal
 import subprocess
 import threading
 import time
@@ -100,6 +101,9 @@ def run_all(jobs: list[Job], lanes: list[Lane], logs: Path, report: Callable[[Ou
 
         threading.Thread(target=wait, daemon=True).start()
 
+    # A shell starts its background jobs with SIGINT ignored. The scripts would inherit that, and some of them send it.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
     logs.mkdir(parents=True, exist_ok=True)
     try:
         while waiting or running:
