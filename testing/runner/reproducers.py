@@ -21,6 +21,8 @@ RELEASES = re.compile(rf"2cfd397|de33e19|b2e1ba4|bb576157|{LAST_RELEASE}")
 UNTIMED = (60.0, 60.0)
 # Even a script that mostly waits starts a cluster, so a lane takes only so many.
 MOST_IN_A_LANE = 10
+# These subjects ask whether other clients are served in time, so their scripts get so many times the cores that they use on average.
+JUDGED_BY_THE_CLOCK, HEADROOM = {"overload", "bad-input", "regrouping"}, 2
 
 
 def rows_of(name: str) -> list[list[str]]:
@@ -79,7 +81,8 @@ def older_programs_for(script: Path) -> dict[str, str]:
 
 def job_for(script: Path, program: str, share: float | None = None) -> Job:
     seconds, cpu_seconds = recorded_times().get(script.name, UNTIMED)
-    share = share or min(1, max(1 / MOST_IN_A_LANE, cpu_seconds / seconds / LANE_CORES))
+    cores = cpu_seconds / seconds * (HEADROOM if script.parent.name in JUDGED_BY_THE_CLOCK else 1)
+    share = share or min(1, max(1 / MOST_IN_A_LANE, cores / LANE_CORES))
     environment = {"PYTHONPATH": str(FOLDER / "shared"), **older_programs_for(script)}
     return Job(script.stem, [*WITH_OWN_NETWORK, sys.executable, "-B", str(script), program], seconds, share=share, environment=environment)
 
