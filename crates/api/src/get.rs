@@ -1,6 +1,6 @@
 //! Documents by id: `_doc`, `_source` and `_mget`.
 
-use crate::PRIMARY_TERM;
+use crate::documents::{PRIMARY_TERM, WRAPPING_BYTES, room_for, stored_values};
 use crate::names;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
@@ -19,10 +19,6 @@ use std::sync::Arc;
 const MAX_DOCUMENTS: usize = 65_536;
 /// How Java's high-level client says that it asks for none.
 const ANY_VERSION: i64 = -3;
-/// What a document has around its source in a response, or what an error has around its reason.
-const WRAPPING_BYTES: usize = 256;
-/// The most that a byte of a source takes, as part of a stored field's value and again in the response.
-pub const STORED_FIELD_EXPANSION: usize = 96;
 
 /// Neighbours in a request that can be looked up together.
 #[derive(Debug, PartialEq)]
@@ -89,22 +85,6 @@ impl Lookup {
     }
 }
 
-/// Empty if there are none.
-pub fn stored_values(index: &Index, source: &[u8], names: &[String], meter: Meter) -> Result<Vec<u8>> {
-    let mut out = Vec::new();
-    let tree = meter.account.part();
-    let views =
-        index.schema.max_views_of_a_value(&Vec::from_iter(index.schema.fields.iter().map(|field| field.stored)));
-    meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * views)?;
-    in_proportion_to(source.len() * (10 + names.len()), || {
-        let values = epochal_source::stored_values(&index.schema, source, names);
-        if values.as_object().is_some_and(|values| !values.is_empty()) {
-            emit!(&mut out, Quoted(values));
-        }
-    });
-    meter.spend(2 * out.len()).map(|()| out)
-}
-
 pub async fn document(request: Request<'_>, index: &str, id: &str) -> Result<Reply> {
     Ok(Reply::of_read(read_one(request, index, id).await?, |found, snapshot| {
         let mut out = vec![b'{'];
@@ -156,11 +136,6 @@ pub async fn multi_get(mut request: Request<'_>, index: Option<&str>) -> Result<
         emit!(&mut out, "]", snapshot, "}");
         Reply::new(200, out)
     }))
-}
-
-/// About how many bytes these take in a response.
-pub fn room_for<'a>(documents: impl IntoIterator<Item = &'a Document>) -> usize {
-    documents.into_iter().map(|document| WRAPPING_BYTES / 2 + document.bytes()).sum()
 }
 
 fn take_params(request: &mut Request<'_>) -> Result<Wishes> {

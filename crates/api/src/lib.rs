@@ -2,18 +2,21 @@
 //! is the contract.
 //!
 //! [`route`] hands a request whose body has arrived to an endpoint in `search`, `get`, `write`, `pins` or
-//! `manage`. The other modules are what the endpoints share. An option that is accepted but has no effect is named in
+//! `manage`. The other modules lie beneath those, and know of no endpoint. An option that is accepted but has no effect is named in
 //! a `Warning` header. This crate touches no socket.
 
 mod batches;
+mod documents;
 pub mod filter_path;
 mod get;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod manage;
 pub mod names;
+pub mod path;
 mod pins;
 pub mod reply;
 pub mod request;
+mod result_window;
 pub mod route;
 #[allow(missing_docs, reason = "only `shared` is for other crates")]
 mod search;
@@ -34,13 +37,10 @@ pub use manage::settings::flatten as flatten_settings;
 /// What the endpoints of other crates share with those of this one.
 pub mod shared {
     pub use crate::batches::Batches;
+    pub use crate::manage::indexes;
     pub use crate::manage::indexes::{create_like, is_still_like};
     pub use crate::manage::templates::{SAVED_RULES_HEADER, read as read_template};
-    pub use crate::manage::{aliases, indexes};
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents, count_named};
     pub use crate::table::{Cell, Table};
 }
-
-/// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
-const PRIMARY_TERM: u64 = 1;

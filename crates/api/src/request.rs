@@ -1,6 +1,6 @@
 //! A request whose body has arrived, as the endpoints see it.
 
-use crate::route::segments;
+use crate::path::segments;
 use crate::warnings::Warnings;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};

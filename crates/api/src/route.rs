@@ -2,8 +2,9 @@
 
 use crate::manage::indexes::{self, Part};
 use crate::manage::scripts;
-use crate::manage::{aliases, analyze, backup, field_caps, fills, orders, settings, templates};
+use crate::manage::{aliases, analyze, backup, change_settings, field_caps, fills, orders, templates};
 use crate::names;
+use crate::path::{segments, split_index};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::search::{Form, scroll};
@@ -106,7 +107,7 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
         ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,
         ("GET", _, ["_settings", names]) => indexes::describe_with(request, index, Part::Settings, Some(names)).await,
-        ("PUT", _, ["_settings"]) => settings::change(request, index).await,
+        ("PUT", _, ["_settings"]) => change_settings::change(request, index).await,
         ("GET" | "POST", _, ["_refresh" | "_flush"]) | ("POST", _, ["_forcemerge"]) => {
             indexes::refresh(request, index).await
         }
@@ -140,7 +141,7 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
         ("PUT", None, ["_epochal", "evacuation", zone]) => Box::pin(orders::evacuate(request, zone)).await,
         ("DELETE", None, ["_epochal", "evacuation", zone]) => Box::pin(orders::end_evacuation(request, zone)).await,
         ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
-        ("PUT", Some(index), ["_block", kind]) => Box::pin(settings::block(request, index, kind)).await,
+        ("PUT", Some(index), ["_block", kind]) => Box::pin(change_settings::block(request, index, kind)).await,
 
         ("POST", None, ["_epochal", "backup"]) => backup::open(request).await,
         ("GET", None, ["_epochal", "backup", id]) => backup::describe(request, id).await,
@@ -182,34 +183,9 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
     }
 }
 
-/// An index's name never starts with an underscore, and an endpoint's always does.
-pub fn split_index<'a>(segments: &'a [&'a str]) -> (Option<&'a str>, &'a [&'a str]) {
-    match segments.split_first() {
-        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
-        _ => (None, segments),
-    }
-}
-
-/// Splits before it decodes, so that an id can hold a slash.
-pub fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
-    let decode = |segment| match percent_decode_str(segment).decode_utf8() {
-        Ok(segment) if !segment.is_empty() => Ok(segment),
-        _ => Err(Failure::illegal(format!("the path [{path}] has a part that is empty or not UTF-8"))),
-    };
-    path.strip_prefix('/').unwrap_or(path).split_terminator('/').map(decode).collect()
-}
-
 #[test]
 fn work_cannot_be_disguised_by_escapes() {
     assert_eq!(work(&Method::POST, "/shop/%5Fsearch"), Some(Work::Read));
     assert_eq!(work(&Method::POST, "/_bul%6B"), Some(Work::Write));
     assert_eq!(work(&Method::GET, "/_epochal/status"), None);
-}
-
-#[test]
-fn paths_are_split_and_then_decoded() {
-    assert!(segments("/").unwrap().is_empty());
-    assert_eq!(segments("/shop/_doc/a%2Fb+%C3%A9/").unwrap(), ["shop", "_doc", "a/b+é"]);
-    assert!(segments("/shop/_doc/%FF").is_err());
-    assert!(segments("//_doc/1").is_err());
 }

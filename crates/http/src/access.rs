@@ -2,7 +2,7 @@
 
 use crate::keys::AddedKey;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use epochal_api::route::{segments, split_index};
+use epochal_api::path::{segments, split_index};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::Gateway;
 use epochal_model::{ApiKey, Application};

@@ -3,9 +3,9 @@
 //! They are in the catalog. A key spells out its own name, so that a gateway can tell it from those of its files, and
 //! asks the coordinator only about these. It does so for every request, so a revocation holds as soon as it is acknowledged.
 use crate::access::{Caller, KeyId, Keys, Right, key_in};
+use epochal_api::path::{segments, split_index};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
-use epochal_api::route::{segments, split_index};
 use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;

@@ -5,7 +5,7 @@ use super::{Census, role_names, state_name};
 use epochal_api::names::{self, Selection};
 use epochal_api::reply::Reply;
 use epochal_api::request::{Request, meter_of};
-use epochal_api::shared::{Cell, Table, aliases, indexes};
+use epochal_api::shared::{Cell, Table, indexes};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_gateway::{Read, Reader, ReplicaUsage};
 use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
@@ -147,7 +147,7 @@ pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Re
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let lay_out = |reader: &Reader| {
-        let (indexes, chosen) = (selection.select(reader, "*")?, aliases::choose(reader, names)?);
+        let (indexes, chosen) = (selection.select(reader, "*")?, epochal_api::names::choose_aliases(reader, names)?);
         let (bytes, meter) = (ROW_BYTES * chosen.values().map(Vec::len).sum::<usize>(), meter_of(reader));
         meter.spend(bytes)?;
         meter.in_turn(bytes, || {

@@ -3,8 +3,8 @@
 use crate::Settings;
 use crate::format::FOLDERS;
 use crate::store::{MARK, Store, fault};
+use epochal_api::path::segments;
 use epochal_api::request::Request;
-use epochal_api::route::segments;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;

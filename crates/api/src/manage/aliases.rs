@@ -1,22 +1,19 @@
 //! Adding, removing and listing aliases: `_aliases` and `_alias`.
 
+use super::alias_definitions::{MAX_CHANGES, check_count, describe, parse_alias, take_options};
 use super::indexes;
-use crate::names::{self, work_of_matching};
+use crate::names;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
-use crate::warnings::Warnings;
-use crate::write::MAX_ROUTING_BYTES;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::render::emit;
 use epochal_gateway::{ReadOptions, Reader};
-use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
+use epochal_model::{Alias, AliasChange, ErrorKind, Index, Pattern};
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 /// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
 const MAX_PATTERN_BYTES: usize = 1024;
 /// Likewise, of the filters of one request.
@@ -95,84 +92,6 @@ fn first_missing<'a>(names: &'a str, listing: &[u8]) -> Option<&'a str> {
     asked.into_iter().rfind(|name| !found.contains(name))
 }
 
-/// By index, the aliases that fit any of some patterns, and no later one that begins with `-`.
-pub fn choose<'a>(reader: &'a Reader, names: &str) -> Result<BTreeMap<IndexId, Vec<&'a Alias>>> {
-    let meter = meter_of(reader);
-    meter.in_turn(work_of_matching(names, reader.aliases().map(|(alias, _)| alias.name.as_str())), || {
-        let parse = |part: &str| Pattern::new(part.strip_prefix('-').unwrap_or(part));
-        let patterns = Vec::from_iter(names::patterns(names).map(|part| (parse(part), part)));
-        let mut chosen = BTreeMap::<_, Vec<_>>::new();
-        for (alias, index) in reader.aliases() {
-            meter.check_time()?;
-            let last = patterns.iter().rfind(|(pattern, _)| pattern.fits(&alias.name));
-            if last.is_some_and(|(_, part)| !part.starts_with('-')) {
-                chosen.entry(index).or_default().push(alias);
-            }
-        }
-        Ok(chosen)
-    })?
-}
-
-pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
-    let definition = |alias: &Alias| {
-        let filter = alias.filter.0.as_deref().and_then(|filter| Some(("filter", filter.parse().ok()?)));
-        let routings = [("index_routing", &alias.index_routing.0), ("search_routing", &alias.search_routing.0)];
-        let routings = routings.into_iter().filter_map(|(key, routing)| Some((key, routing.as_deref()?.into())));
-        Json::from_iter(
-            filter.into_iter().chain(routings).chain(alias.takes_writes.map(|it| ("is_write_index", Json::from(it)))),
-        )
-    };
-    aliases.iter().map(|alias| (alias.name.clone(), definition(alias))).collect()
-}
-
-/// Reads the `aliases` of a new index.
-pub fn parse_all(name: &str, json: Json) -> Result<Vec<Alias>> {
-    let aliases = json::members(name, json)?;
-    check_count(aliases.len())?;
-    parse_members(aliases)
-}
-
-pub fn parse_members(aliases: impl IntoIterator<Item = (String, Json)>) -> Result<Vec<Alias>> {
-    aliases.into_iter().map(|(name, alias)| parse_alias(name, Object::new("alias", alias)?)).collect()
-}
-
-fn parse_alias(name: String, mut definition: Object) -> Result<Alias> {
-    let alias = take_options(name, &mut definition)?;
-    definition.finish().map(|()| alias)
-}
-
-fn take_options(name: String, options: &mut Object) -> Result<Alias> {
-    options.drop_default("is_write_index", Json::Null);
-    options.drop_default("filter", Json::Null);
-    options.drop_default("filter", json!({}));
-    let mut alias = Alias::new(name, options.read("is_write_index", json::flag)?);
-    alias.filter.0 = options.read("filter", crate::sight::parse_filter)?.map(Into::into);
-    let both = take_routing(options, "routing")?;
-    alias.index_routing.0 = take_routing(options, "index_routing")?.or_else(|| both.clone());
-    alias.search_routing.0 = take_routing(options, "search_routing")?.or(both);
-    if alias.index_routing.0.as_deref().is_some_and(|routing| routing.contains(',')) {
-        return Err(Failure::illegal("an alias cannot have several index routing values"));
-    }
-    Ok(alias)
-}
-
-fn take_routing(options: &mut Object, key: &'static str) -> Result<Option<Arc<str>>> {
-    options.drop_default(key, Json::Null);
-    let routing = options.read(key, json::string)?.filter(|routing| !routing.is_empty());
-    if routing.as_ref().is_some_and(|routing| routing.len() > MAX_ROUTING_BYTES) {
-        return Err(Failure::illegal(format!("[{key}] is longer than {MAX_ROUTING_BYTES} bytes")));
-    }
-    Ok(routing.map(Into::into))
-}
-
-/// For a template from before routings were obeyed.
-pub fn drop_routings<'a>(aliases: impl IntoIterator<Item = &'a mut Alias>, warnings: &Warnings) {
-    for alias in aliases.into_iter().filter(|alias| alias.has_routing()) {
-        warnings.add("the [routing] of an alias is not kept, since the template is older than routings");
-        (alias.index_routing.0, alias.search_routing.0) = (None, None);
-    }
-}
-
 fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
     let (verb, action) = Object::new("actions", action)?.only()?;
     let mut action = Object::new("alias action", action)?;
@@ -233,13 +152,6 @@ fn check_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
             return Err(Failure::illegal(format!("a name or a pattern is limited to {MAX_PATTERN_BYTES} bytes")));
         }
         epochal_model::refuse_date_math(name)?;
-    }
-    Ok(())
-}
-
-fn check_count(changes: usize) -> Result<()> {
-    if changes > MAX_CHANGES {
-        return Err(Failure::illegal(format!("a request is limited to {MAX_CHANGES} changes of aliases")));
     }
     Ok(())
 }

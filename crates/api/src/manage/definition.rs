@@ -1,7 +1,7 @@
 //! What an index is created with: its settings, mappings and aliases.
 
 use super::settings::{self, Changes, Flat};
-use super::{aliases, common_filters, idle_options};
+use super::{alias_definitions, common_filters, idle_options};
 use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -44,7 +44,7 @@ impl Draft {
         Ok(Draft {
             settings: body.read("settings", settings::flatten)?.unwrap_or_default(),
             mappings: body.take("mappings"),
-            aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
+            aliases: body.read("aliases", alias_definitions::parse_all)?.unwrap_or_default(),
             is_restored: false,
             is_from_old_template: false,
             rules: None,
@@ -110,7 +110,7 @@ impl Draft {
             rules: inherited,
             original,
         } = self;
-        aliases::drop_routings(aliases.iter_mut().filter(|_| is_from_old_template), warnings);
+        alias_definitions::drop_routings(aliases.iter_mut().filter(|_| is_from_old_template), warnings);
         // It could not be filled otherwise.
         settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
         let mut sharding = Sharding::default();

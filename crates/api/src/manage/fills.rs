@@ -1,6 +1,6 @@
 //! `/_epochal/fills`: how `epochal restore` and `import --from` hold their indexes, and how operators see that.
 
-use super::aliases;
+use super::alias_definitions;
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
@@ -14,7 +14,7 @@ pub async fn list(mut request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
     let describe = |reader: Reader| async move {
         let fills = reader.fills().map(|(fill, index)| {
-            let aliases = aliases::describe(&Vec::from_iter(&fill.aliases));
+            let aliases = alias_definitions::describe(&Vec::from_iter(&fill.aliases));
             json!({"index": index.name, "phase": fill.phase.name(), "running": fill.token.is_some(), "aliases": aliases})
         });
         Ok(Ok(json!({"fills": Vec::from_iter(fills)})))
@@ -55,7 +55,7 @@ pub async fn cancel(request: Request<'_>, index: &str) -> Result<Reply> {
 pub fn parse(_: &str, json: Json) -> Result<Fill> {
     let mut fill = Object::new("fill", json)?;
     let (token, phase) = (Some(take(&mut fill, "token", token)?), take(&mut fill, "phase", phase)?);
-    let aliases = aliases::parse_members(json::members("aliases", fill.require("aliases")?)?)?;
+    let aliases = alias_definitions::parse_members(json::members("aliases", fill.require("aliases")?)?)?;
     if aliases.len() > epochal_gateway::MAX_ALIASES {
         return Err(Failure::illegal("[fill] has more aliases than a cluster holds"));
     }

@@ -1,7 +1,7 @@
 //! Creating, describing and deleting indexes.
 
 use super::definition::{Definition, Draft};
-use super::{aliases, idle_options, settings, templates};
+use super::{alias_definitions, idle_options, settings, templates};
 use crate::names::{self, Selection};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
@@ -272,7 +272,7 @@ pub async fn descriptions(
     request.finish_without_body()?;
     let write_all = |reader: &Reader| {
         let (indexes, meter) = (selection.select(reader, expression.unwrap_or("*"))?, meter_of(reader));
-        let aliases = alias_names.map(|names| aliases::choose(reader, names)).transpose()?.unwrap_or_default();
+        let aliases = alias_names.map(|names| names::choose_aliases(reader, names)).transpose()?.unwrap_or_default();
         let aliases_of = |index: &Index| aliases.get(&index.id).map_or(&[][..], Vec::as_slice);
         let work = indexes.iter().map(|index| work_of_describing(&index.schema, aliases_of(index).len())).sum();
         meter.in_turn(work, || {
@@ -381,7 +381,7 @@ pub fn description(aliases: &[&Alias], index: &Index, copies: usize, part: Part)
     let settings = settings::describe(index, copies);
     match part {
         Part::All => {
-            json!({"aliases": aliases::describe(aliases), "mappings": mappings, "settings": settings})
+            json!({"aliases": alias_definitions::describe(aliases), "mappings": mappings, "settings": settings})
         }
         Part::Mappings => json!({"mappings": mappings}),
         Part::Settings => json!({"settings": settings}),

@@ -1,7 +1,7 @@
 //! Index templates: `_index_template`, and the older `_template`.
 
 use super::definition::{Definition, Draft};
-use super::{aliases, settings};
+use super::{alias_definitions, settings};
 use crate::names::{self, work_of_matching};
 use crate::reply::Reply;
 use crate::request::Request;
@@ -134,7 +134,7 @@ fn describe(draft: &Draft) -> Map<String, Json> {
         parts["mappings"] = mappings.clone();
     }
     if !draft.aliases.is_empty() {
-        parts["aliases"] = aliases::describe(&Vec::from_iter(&draft.aliases)).into();
+        parts["aliases"] = alias_definitions::describe(&Vec::from_iter(&draft.aliases)).into();
     }
     json::members("template", parts).expect("it is an object")
 }
@@ -229,7 +229,7 @@ fn definition_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Json
 pub fn with_whole_aliases(template: &IndexTemplate, mut stored: Json) -> Json {
     if !template.aliases.is_empty() {
         let parts = if template.kind == TemplateKind::Composable { &mut stored["template"] } else { &mut stored };
-        parts["aliases"] = aliases::describe(&Vec::from_iter(&template.aliases)).into();
+        parts["aliases"] = alias_definitions::describe(&Vec::from_iter(&template.aliases)).into();
     }
     stored
 }
@@ -245,7 +245,7 @@ fn a_definition_that_was_stored_without_its_filters_gets_them_back() {
         definition: json!({"template": {"aliases": {"anns": {}}}}).to_string(),
         sharding: Default::default(),
         schema: Default::default(),
-        aliases: aliases::parse_all("aliases", whole.clone()).unwrap(),
+        aliases: alias_definitions::parse_all("aliases", whole.clone()).unwrap(),
     };
     assert_eq!(super::backup::templates(&[template.into()])[0]["definition"]["template"]["aliases"], whole);
 }

@@ -2,80 +2,41 @@
 
 use super::aggregations::Aggregations;
 use super::body::SearchBody;
-use super::collapse::Collapse;
-use crate::{PRIMARY_TERM, get, pins};
-use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
-use epochal_dsl::sort::Order;
-use epochal_model::{Document, Found, Hit, Index, Total, Value};
+use super::hits::Hits;
+use crate::pins;
+use epochal_dsl::render::{Quoted, emit};
 use epochal_suggest::Suggestions;
-use serde_json::{Map, Value as Json};
-use std::sync::Arc;
-
-/// Room for all but the hits.
-const ENVELOPE_BYTES: usize = 1024;
+use serde_json::Value as Json;
 
 pub struct Answer {
-    pub indexes: Vec<Arc<Index>>,
-    /// For each hit, the place of its index. Empty if there is only one index.
-    pub origins: Vec<usize>,
-    /// Set if the indexes were searched apart, and their answers merged.
-    pub several: Option<Box<super::several::Merged>>,
+    pub hits: Hits,
     /// Set if the search has a `terminate_after`.
     pub terminated_early: Option<bool>,
-    pub order: Order,
     pub aggregations: Aggregations,
-    pub found: Found,
-    /// Whether its total is shown as a bare number.
-    pub total_as_number: bool,
-    /// One for each hit.
-    pub documents: Vec<Document>,
-    /// One for each hit, if they were asked for.
-    pub highlights: Vec<Map<String, Json>>,
-    /// Likewise, more members of its JSON.
-    pub extras: Vec<Vec<u8>>,
-    pub collapse: Option<Box<Collapse>>,
+    /// What takes their place in a search of several indexes: without and with `typed_keys`.
+    pub merged_aggregations: Option<Box<[Json; 2]>>,
     pub suggestions: Suggestions,
     pub profile: Option<Json>,
 }
 
 impl Answer {
-    /// Adds the hits of one more index, which must be in the same kind of order. All else stays that of the first.
-    pub fn append(&mut self, Answer { indexes, found, documents, highlights, extras, .. }: Answer) {
-        let before = self.found.hits.len();
-        self.origins.resize(before, 0);
-        self.origins.resize(before + found.hits.len(), self.indexes.len());
-        self.indexes.extend(indexes);
-        self.found.hits.extend(found.hits);
-        self.found.max_score = self.found.max_score.into_iter().chain(found.max_score).reduce(f32::max);
-        self.documents.extend(documents);
-        self.highlights.resize_with(before, Map::new);
-        self.highlights.extend(highlights);
-        self.extras.resize_with(before, Vec::new);
-        self.extras.extend(extras);
-    }
-
-    /// About how much of the response it takes, apart from buckets and highlights, which are charged as they are made.
-    pub fn room_for_hits(&self) -> usize {
-        const SORT_VALUE_BYTES: usize = 24;
-        let of_value = |value: &Option<Value>| match value {
-            Some(Value::Keyword(keyword)) => SORT_VALUE_BYTES + escaped_len(keyword),
-            _ => SORT_VALUE_BYTES,
-        };
-        let sort_values: usize = self.found.hits.iter().flat_map(|hit| &hit.sort).map(of_value).sum();
-        ENVELOPE_BYTES + get::room_for(&self.documents) + sort_values
+    /// One that has nothing but hits.
+    pub fn of(hits: Hits) -> Answer {
+        let (aggregations, suggestions) = Default::default();
+        Answer { hits, terminated_early: None, aggregations, merged_aggregations: None, suggestions, profile: None }
     }
 
     pub fn write_members(&self, out: &mut Vec<u8>, body: &SearchBody, took_ms: u64, typed_keys: bool) {
-        out.reserve(ENVELOPE_BYTES + get::room_for(&self.documents));
+        out.reserve(self.hits.room_for_documents());
         if let Some(pit) = body.pit() {
             emit!(out, r#""pit_id":"#, Quoted(pins::encode(pit.pin)), ",");
         }
         emit!(out, r#""took":"#, took_ms, r#","timed_out":false"#);
         self.write_shards(out);
         out.push(b',');
-        self.write_hits(out, body);
+        self.hits.write(out, body);
         self.aggregations.write(out, typed_keys);
-        if let Some([plain, typed]) = self.several.as_ref().and_then(|merged| merged.aggregations.as_ref()) {
+        if let Some([plain, typed]) = self.merged_aggregations.as_deref() {
             emit!(out, r#","aggregations":"#, Quoted(if typed_keys { typed } else { plain }));
         }
         self.suggestions.write(out, typed_keys);
@@ -84,98 +45,16 @@ impl Answer {
         }
     }
 
-    /// Writes `"hits":{…}`.
-    pub fn write_hits(&self, out: &mut Vec<u8>, body: &SearchBody) {
-        emit!(out, r#""hits":{"#);
-        if self.total_as_number {
-            emit!(out, r#""total":"#, Quoted(body.count_up_to.map_or(-1, |_| self.total().0 as i64)), ",");
-        } else if body.count_up_to.is_some() {
-            let (value, relation) = self.total();
-            emit!(out, r#""total":{"value":"#, value, r#","relation":""#, relation, r#""},"#);
-        }
-        let max_score = self.found.max_score.filter(|_| body.track_scores || self.shows_scores(body));
-        emit!(out, r#""max_score":"#, Quoted(max_score), r#","hits":["#);
-        let opening = |index: &Arc<Index>| {
-            let mut opening = Vec::new();
-            emit!(&mut opening, r#"{"_index":"#, Quoted(&index.name));
-            opening
-        };
-        let openings = Vec::from_iter(self.indexes.iter().map(opening));
-        let mut origins = self.origins.iter();
-        let mut extras = self.extras.iter();
-        let mut highlights = self.highlights.iter();
-        separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {
-            let origin = *origins.next().unwrap_or(&0);
-            emit!(out, &openings[origin][..]);
-            self.write_hit(
-                out,
-                body,
-                self.several.as_ref().map_or(&self.order, |it| &it.orders[origin]),
-                hit,
-                document,
-            );
-            if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
-                emit!(out, r#","highlight":"#, Quoted(highlights));
-            }
-            if let Some(collapse) = &self.collapse {
-                collapse.write(out, place, body.fields.is_empty());
-            }
-            emit!(out, extras.next().map_or(&[][..], Vec::as_slice), "}");
-        });
-        emit!(out, "]}");
-    }
-
     pub fn write_count(&self, out: &mut Vec<u8>) {
-        emit!(out, r#""count":"#, self.total().0);
+        emit!(out, r#""count":"#, self.hits.total().0);
         self.write_shards(out);
-    }
-
-    pub fn total(&self) -> (u64, &'static str) {
-        match self.found.total {
-            Total::Exactly(count) => (count, "eq"),
-            Total::MoreThan(count) => (count, "gte"),
-        }
-    }
-
-    fn shows_scores(&self, body: &SearchBody) -> bool {
-        !(body.hides_sort_scores && self.order.is_explicit())
     }
 
     fn write_shards(&self, out: &mut Vec<u8>) {
         if let Some(is_early) = self.terminated_early {
             emit!(out, r#","terminated_early":"#, Quoted(is_early));
         }
-        let shards: u32 = self.indexes.iter().map(|index| index.shards).sum();
+        let shards: u32 = self.hits.indexes.iter().map(|index| index.shards).sum();
         emit!(out, r#","_shards":{"total":"#, shards, r#","successful":"#, shards, r#","skipped":0,"failed":0}"#);
-    }
-
-    /// Writes what follows the name of the index.
-    fn write_hit(&self, out: &mut Vec<u8>, body: &SearchBody, order: &Order, hit: &Hit, document: &Document) {
-        write_identity(out, body, document);
-        emit!(out, r#","_score":"#, Quoted(order.score(hit).filter(|_| self.shows_scores(body))));
-        write_source(out, document);
-        order.write_values(out, hit);
-    }
-}
-
-pub fn write_identity(out: &mut Vec<u8>, body: &SearchBody, document: &Document) {
-    if !body.fields.hides_metadata {
-        emit!(out, r#","_id":"#, Quoted(&document.id));
-    }
-    if body.show_version {
-        emit!(out, r#","_version":"#, document.version);
-    }
-    if body.show_seq_no {
-        emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
-    }
-}
-
-/// With the routing before it.
-pub fn write_source(out: &mut Vec<u8>, document: &Document) {
-    if let Some(routing) = &document.routing {
-        emit!(out, r#","_routing":"#, Quoted(routing));
-    }
-    if let Some(source) = &document.source {
-        emit!(out, r#","_source":"#, &source[..]);
     }
 }

@@ -1,26 +1,21 @@
 //! The top level of a search's body, and the parameters that override it.
 
-use super::aggregations::Aggregations;
 use super::fields::Wishes;
-use super::inner_hits::InnerHits;
 use super::rescore::Rescorer;
-use super::several::Among;
-use super::{Target, scroll};
-use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
-use crate::names::Selection;
+use crate::names::{self, Resolved, Selection};
 use crate::pins;
+use crate::result_window::{MAX_RESULT_WINDOW, check_window};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::lookups::Lookups;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::{Params, parse_duration};
-use epochal_dsl::sort::{self, Order, SortTypes};
+use epochal_dsl::sort::{Order, SortTypes};
 use epochal_dsl::source_filter;
 use epochal_dsl::{query, url_query};
-use epochal_gateway::PinUse;
-use epochal_model::{
-    Bool, FunctionScore, Index, NestedId, Query, Schema, Search, Slot, SortBy, SortKey, SourceFilter, Value,
-};
+use epochal_gateway::{PinUse, Reader};
+use epochal_model::ErrorKind;
+use epochal_model::{Index, NestedId, Query, SourceFilter, Value};
 use epochal_platform::in_proportion_to;
 use serde_json::{Value as Json, json};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -30,9 +25,7 @@ const DEFAULT_INNER_SIZE: u64 = 3;
 const MAX_INNER_WINDOW: usize = 100;
 const DEFAULT_COUNT_UP_TO: u64 = 10_000;
 const COUNT_ALL: u64 = i64::MAX as u64;
-/// A running search holds its query again, compiled and in its steps. These are far denser than a tree of JSON, but a
-/// text is as long in each.
-const COPIES_OF_A_BODY: usize = 2;
+const MAX_BOOSTS: usize = 256;
 
 /// A search whose field names have not been looked up yet.
 #[derive(Clone)]
@@ -66,9 +59,9 @@ pub struct SearchBody {
     pub collapse: Option<Json>,
     pub suggest: Option<Json>,
     /// Its number, and how many there are.
-    slice: Option<(u64, u64)>,
+    pub(super) slice: Option<(u64, u64)>,
     /// Set if its index is one of several.
-    among: Option<Arc<Among>>,
+    pub(super) among: Option<Arc<Among>>,
     /// Patterns of indexes, each with what their scores are multiplied by.
     pub indices_boost: Vec<(String, f32)>,
     /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
@@ -81,20 +74,33 @@ pub struct SearchBody {
     pub leaves_out: Option<(String, epochal_model::Epoch)>,
     /// See [`query::Parts::respelled`]. A deletion of `1.10` must not take `1.1`, though a search for it finds that.
     pub respelled: Arc<BTreeSet<u64>>,
-    from: usize,
-    size: usize,
-    query: Option<Json>,
+    pub(super) from: usize,
+    pub(super) size: usize,
+    pub(super) query: Option<Json>,
     /// Takes the place of `query`, for the hits inside another search.
-    compiled_query: Option<Query>,
+    pub(super) compiled_query: Option<Query>,
     /// What it has from the search around it.
     pub outer: Option<Outer>,
-    min_score: Option<f32>,
-    post_filter: Option<Json>,
-    sort: Vec<Json>,
-    search_after: Option<Vec<Json>>,
-    aggregations: Option<Json>,
+    pub(super) min_score: Option<f32>,
+    pub(super) post_filter: Option<Json>,
+    pub(super) sort: Vec<Json>,
+    pub(super) search_after: Option<Vec<Json>>,
+    pub(super) aggregations: Option<Json>,
     /// Set for a page of a scroll, with the engine's sort values of the hit before it.
-    scrolls_after: Option<Option<Vec<Option<Value>>>>,
+    pub(super) scrolls_after: Option<Option<Vec<Option<Value>>>>,
+}
+
+/// What a search looks in.
+#[derive(Clone)]
+pub enum Target {
+    Index(String),
+    Pit(PinUse),
+}
+
+/// What the search of each index knows of all of them.
+pub struct Among {
+    pub indexes: Vec<Arc<Index>>,
+    pub sort: SortTypes,
 }
 
 /// What a list of top hits or inner hits has from the search that it is part of.
@@ -105,16 +111,6 @@ pub struct Outer {
     pub parts: query::Parts,
     /// They reorder only a list that goes by score alone.
     pub rescorers: Vec<Rescorer>,
-}
-
-/// A search for the engine, and what is needed to read its result. How it is run is another plan, the engine's own.
-pub struct Plan {
-    pub search: Search,
-    /// What the hits must match too, but not what is aggregated.
-    pub post_filter: Option<Query>,
-    pub order: Order,
-    pub aggregations: Aggregations,
-    pub parts: query::Parts,
 }
 
 impl SearchBody {
@@ -246,7 +242,7 @@ impl SearchBody {
             collapse: body.take("collapse"),
             suggest: body.take("suggest"),
             slice: body.read("slice", parse_slice)?,
-            indices_boost: body.read("indices_boost", super::several::parse_boosts)?.unwrap_or_default(),
+            indices_boost: body.read("indices_boost", parse_boosts)?.unwrap_or_default(),
             query: body.take("query"),
             compiled_query: None,
             outer: None,
@@ -390,97 +386,43 @@ impl SearchBody {
         }
     }
 
-    /// Leaves the body whole, as a read that is tried again may meet another mapping.
-    pub fn plan(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
-        meter.spend(COPIES_OF_A_BODY * self.bytes)?;
-        in_proportion_to(self.bytes, || self.compile(schema, meter))
+    /// Those that it searches.
+    pub(super) fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
+        for (name, _) in &self.indices_boost {
+            self.selection.check_known(reader, name)?;
+        }
+        match &self.target {
+            Target::Index(name) => reader.open_index(name).map(|index| vec![index]).or_else(|_| {
+                let mut indexes = self.selection.select_open(reader, name)?;
+                if let Some((left_out, after)) = &self.leaves_out {
+                    indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
+                }
+                if self.changes_matches {
+                    names::check_exclusions_spare(reader, &indexes, &self.selection.parts_that_count(name))?;
+                }
+                Ok(indexes)
+            }),
+            Target::Pit(_) => {
+                let index = reader
+                    .pinned_index()
+                    .ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?;
+                reader.check_open(&index)?;
+                Ok(vec![index])
+            }
+        }
     }
 
-    fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
-        check_window((self.from + self.size) as u64, result_window(schema))?;
-        if self.within.is_some() && self.fields.scripts.is_some() {
-            return Err(Failure::illegal("[script_fields] are not supported for nested objects"));
+    /// What it searches of one of its indexes.
+    pub(super) fn resolve(&self, reader: &Reader, index: Arc<Index>) -> Result<Resolved> {
+        match &self.target {
+            Target::Index(expression) => self.selection.resolve(reader, index, expression),
+            Target::Pit(_) => Ok(Resolved::whole(index)),
         }
-        let mut parts = self.outer.as_ref().map(|outer| outer.parts.clone()).unwrap_or_default();
-        parts.respelled = self.respelled.clone();
-        let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
-        let query = match &self.query {
-            Some(query) => compile(query.clone())?,
-            None => self.compiled_query.clone().unwrap_or(Query::All),
-        };
-        let query = match self.min_score {
-            None => query,
-            min_score => FunctionScore { min_score, ..FunctionScore::of(query) }.into(),
-        };
-        let post_filter = self.post_filter.clone().map(compile).transpose()?;
-        // Bad options are refused even if no hit will show them.
-        InnerHits::parse_all(schema, &parts.inner_hits)?;
-        if let Some(failure) = parts.passed_over.take().filter(|_| self.chooses_writes) {
-            return Err(failure);
-        }
-        let mut order = Order::parse(schema, self.within, self.sort.clone(), meter)?;
-        if let Some(among) = &self.among {
-            order.agree_with(&among.sort);
-        }
-        if self.scrolls_after.is_some() && query == Query::All {
-            order = order.knowing_equal_scores();
-        }
-        let pages = self.search_after.is_some() || self.from > 0 && self.outer.is_none();
-        if pages && self.pit().is_none() && order.needs_pit_to_page() {
-            return Err(Failure::invalid(
-                "paging by [_doc] or [_shard_doc] needs a point in time, as they change between epochs; \
-                 give a [pit], use a scroll, or sort by a unique field",
-            ));
-        }
-        if self.search_after.is_some() && self.pit().is_none() && parts.is_shuffled && order.pages_by_score() {
-            return Err(Failure::invalid("paging by a [random_score] needs a [seed] or a [pit]"));
-        }
-        let after = self.search_after.as_deref().map(|values| order.after(values, meter)).transpose()?;
-        let among = self.among.as_ref().map_or(&[][..], |among| &among.indexes);
-        let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, among, all, meter));
-        let aggregations = aggregations.transpose()?.unwrap_or_default();
-        if self.slice.is_some() && self.pit().is_none() && self.scrolls_after.is_none() {
-            return Err(Failure::invalid("[slice] can only be used with a scroll or a point in time"));
-        }
-        let query = match self.slice {
-            Some(slice) => sliced_by_id(query, slice),
-            None => query,
-        };
-        let mut search = Search {
-            query,
-            sort: order.keys(),
-            after,
-            from: self.from,
-            size: self.size,
-            count_up_to: self.count_up_to.unwrap_or(0),
-            aggregations: aggregations.requests(),
-        };
-        self.add_hidden_keys(&mut order, &mut search);
-        if let Some(after) = &self.scrolls_after {
-            // A plan that lacks a lookup is never run, and may have other keys than the one that is.
-            let is_final = meter.lookups.is_none_or(|lookups| lookups.wanted().is_none());
-            if is_final && after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
-                return Err(scroll::not_an_id());
-            }
-            search.after = after.clone();
-        }
-        Ok(Plan { search, post_filter, order, aggregations, parts })
     }
 
-    /// Those that break ties, and then the score if it is only to be shown.
-    fn add_hidden_keys(&self, order: &mut Order, search: &mut Search) {
-        if self.scrolls_after.is_some() {
-            // Only a key can say where among the ties the last page ended.
-            if search.sort.iter().all(|key| key.by != SortBy::Seq) {
-                search.sort.push(sort::NEWEST_FIRST);
-            }
-        } else if self.within.is_none() {
-            order.break_ties(search);
-        }
-        if self.track_scores {
-            // Left to themselves, documents that tie come newest first, and nested objects as in their source.
-            order.track_scores(search, SortKey::new(SortBy::Seq, self.within.is_none()));
-        }
+    /// What it searches.
+    pub(super) fn resolve_all(&self, reader: &Reader) -> Result<Vec<Resolved>> {
+        self.indexes(reader)?.into_iter().map(|index| self.resolve(reader, index)).collect()
     }
 }
 
@@ -506,22 +448,17 @@ fn parse_slice(_: &str, json: Json) -> Result<(u64, u64)> {
     options.finish().map(|()| (id, max))
 }
 
-/// Each slice takes a range of the slots, so no edit moves a document to another.
-fn sliced_by_id(query: Query, (id, max): (u64, u64)) -> Query {
-    let slots = Vec::from_iter((0..=u8::MAX).filter(|&slot| (u64::from(slot) * max) >> u8::BITS == id).map(Slot));
-    let own = slots.first().zip(slots.last()).map_or(Query::None, |(&first, &last)| Query::Slots(first, last));
-    Query::Bool(Bool { must: vec![query], filter: vec![own], ..Bool::default() })
-}
-
-fn check_window(window: u64, limit: u64) -> Result<()> {
-    if window > limit {
-        let reason = format!(
-            "Result window is too large, from + size must be less than or equal to: [{limit}] but was [{window}]. \
-             Page further with [search_after] or a scroll, or raise [index.max_result_window]."
-        );
-        return Err(Failure::illegal(reason).in_search_phase());
+fn parse_boosts(name: &str, json: Json) -> Result<Vec<(String, f32)>> {
+    let mut boosts = Vec::new();
+    for entry in json::one_or_many(json) {
+        for (pattern, boost) in json::members(name, entry)? {
+            boosts.push((pattern, json::number(name, boost)? as f32));
+        }
     }
-    Ok(())
+    if boosts.len() > MAX_BOOSTS || boosts.iter().any(|(_, boost)| !(0.0..=f32::MAX).contains(boost)) {
+        return Err(Failure::illegal(format!("[{name}] takes at most {MAX_BOOSTS} boosts, and none that is negative")));
+    }
+    Ok(boosts)
 }
 
 fn count_up_to(name: &str, json: Json) -> Result<Option<u64>> {

@@ -3,16 +3,16 @@
 //! It takes a page of ordinary hits and keeps the first of each value. While that leaves too few, it searches again
 //! without the values that it has. So a value with a million hits costs one more search, and not a million hits.
 
-use super::answer::Answer;
 use super::body::SearchBody;
+use super::hits::{Collapsed, Hits};
 use super::narrowing::{CONCURRENT_SEARCHES, Narrower, Scope};
+use super::plan::Plan;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
-use epochal_dsl::render::{Quoted, emit, escaped_len, separated};
+use epochal_dsl::render::escaped_len;
 use epochal_dsl::sort::kind_with_doc_values;
-use epochal_model::{Bool, FieldId, FieldKind, Found, Hit, Query, Schema, Search, SortBy, SortKey, SortMode, Value};
-use epochal_source::render_number;
+use epochal_model::{Bool, FieldId, Found, Hit, Query, Schema, Search, SortBy, SortKey, SortMode, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value as Json;
 use std::collections::BTreeSet;
@@ -25,14 +25,8 @@ const MAX_HITS_AT_ONCE: usize = 10_000;
 const LABEL_BYTES: usize = 64;
 
 pub struct Collapse {
-    name: String,
     field: FieldId,
-    kind: FieldKind,
-    inner_hits: Vec<(String, SearchBody)>,
-    /// One for each hit, once they are found.
-    values: Vec<Option<Value>>,
-    /// For each hit, one for each of `inner_hits`.
-    answers: Vec<Answer>,
+    pub shown: Collapsed,
 }
 
 impl Collapse {
@@ -55,21 +49,15 @@ impl Collapse {
             let name = list.read("name", json::string)?.unwrap_or_else(|| name.clone());
             list.ignore(&["ignore_unmapped"]);
             let body = SearchBody::parse_inner(list)?;
-            body.plan(schema, meter)?;
+            Plan::new(&body, schema, meter)?;
             inner_hits.push((name, body));
         }
-        Ok(Collapse {
-            name,
-            field,
-            kind: kind_with_doc_values(mapped)?,
-            inner_hits,
-            values: Vec::new(),
-            answers: Vec::new(),
-        })
+        let kind = kind_with_doc_values(mapped)?;
+        Ok(Collapse { field, shown: Collapsed { name, kind, inner_hits, values: Vec::new(), lists: Vec::new() } })
     }
 
     pub fn has_inner_hits(&self) -> bool {
-        !self.inner_hits.is_empty()
+        !self.shown.inner_hits.is_empty()
     }
 
     /// The total and the aggregations are of all the matches. The narrower must have the search's query.
@@ -91,7 +79,7 @@ impl Collapse {
                 let value = self.take_value(&mut hit)?;
                 if found.hits.len() < wanted && seen.insert(value.clone()) {
                     found.hits.push(hit);
-                    self.values.push(value);
+                    self.shown.values.push(value);
                 }
             }
             if is_last || found.hits.len() == wanted {
@@ -99,25 +87,26 @@ impl Collapse {
             }
             let size = size_for(wanted - found.hits.len()).max(round.size / 2);
             round = Search { size, count_up_to: 0, aggregations: Vec::new(), ..round };
-            let unseen = Query::Bool(Bool { must_not: self.having(&self.values), ..Bool::default() });
+            let unseen = Query::Bool(Bool { must_not: self.having(&self.shown.values), ..Bool::default() });
             page = narrower.search(&Scope::default().and(&unseen), round.clone()).await?.hits;
         }
         let skipped = search.from.min(found.hits.len());
         found.hits.drain(..skipped);
-        self.values.drain(..skipped);
+        self.shown.values.drain(..skipped);
 
-        let labels = self.inner_hits.iter().map(|(name, _)| name).chain([&self.name]);
+        let labels = self.shown.inner_hits.iter().map(|(name, _)| name).chain([&self.shown.name]);
         let labels: usize = labels.map(|name| LABEL_BYTES + escaped_len(name)).sum();
-        let keywords = self.values.iter().map(|it| if let Some(Value::Keyword(it)) = it { escaped_len(it) } else { 0 });
-        narrower.meter().spend(labels * self.values.len() + keywords.sum::<usize>())?;
-        self.answers = self.find_inner_hits(narrower).await?;
+        let keywords =
+            self.shown.values.iter().map(|it| if let Some(Value::Keyword(it)) = it { escaped_len(it) } else { 0 });
+        narrower.meter().spend(labels * self.shown.values.len() + keywords.sum::<usize>())?;
+        self.shown.lists = self.find_inner_hits(narrower).await?;
         Ok(found)
     }
 
     fn take_value(&self, hit: &mut Hit) -> Result<Option<Value>> {
         let highest = hit.sort.pop().flatten();
         if hit.sort.pop().flatten() != highest {
-            let reason = format!("cannot collapse on [{}], since a document has several values in it", self.name);
+            let reason = format!("cannot collapse on [{}], since a document has several values in it", self.shown.name);
             return Err(Failure::illegal(reason).in_search_phase());
         }
         Ok(highest)
@@ -143,36 +132,13 @@ impl Collapse {
         queries
     }
 
-    async fn find_inner_hits(&self, narrower: &Narrower<'_>) -> Result<Vec<Answer>> {
-        let lists = self.inner_hits.len();
-        narrower.check_room_for(self.values.len() * lists)?;
+    async fn find_inner_hits(&self, narrower: &Narrower<'_>) -> Result<Vec<Hits>> {
+        let lists = self.shown.inner_hits.len();
+        narrower.check_room_for(self.shown.values.len() * lists)?;
         let find = |place: usize| async move {
-            let filter = self.having(std::slice::from_ref(&self.values[place / lists])).remove(0);
-            narrower.answer(&Scope::default().and(&filter), &self.inner_hits[place % lists].1, Some(&filter)).await
+            let filter = self.having(std::slice::from_ref(&self.shown.values[place / lists])).remove(0);
+            narrower.hits(&Scope::default().and(&filter), &self.shown.inner_hits[place % lists].1, Some(&filter)).await
         };
-        stream::iter((0..self.values.len() * lists).map(find)).buffered(CONCURRENT_SEARCHES).try_collect().await
-    }
-
-    /// Writes what the hit at some place has besides, each after a comma. Its value is left out if it is shown
-    /// among other `fields`.
-    pub fn write(&self, out: &mut Vec<u8>, place: usize, shows_value: bool) {
-        if let Some(value) = self.values[place].as_ref().filter(|_| shows_value) {
-            let value = match value {
-                Value::Keyword(keyword) => keyword.as_str().into(),
-                Value::Number(number) => render_number(self.kind, *number),
-            };
-            emit!(out, r#","fields":{"#, Quoted(&self.name), ":[", Quoted(value), "]}");
-        }
-        if self.inner_hits.is_empty() {
-            return;
-        }
-        emit!(out, r#","inner_hits":{"#);
-        let answers = &self.answers[place * self.inner_hits.len()..];
-        separated(out, self.inner_hits.iter().zip(answers), |out, ((name, body), answer)| {
-            emit!(out, Quoted(name), ":{");
-            answer.write_hits(out, body);
-            out.push(b'}');
-        });
-        out.push(b'}');
+        stream::iter((0..self.shown.values.len() * lists).map(find)).buffered(CONCURRENT_SEARCHES).try_collect().await
     }
 }

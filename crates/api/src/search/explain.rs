@@ -4,6 +4,7 @@
 //! gives, and there is no second way of scoring to keep in step with the first.
 
 use super::body::SearchBody;
+use super::plan::Plan;
 use super::profile::Searcher;
 use super::rescore::{Rescorer, score_of, scores_among};
 use crate::reply::Reply;
@@ -75,7 +76,7 @@ async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) 
     let resolved = body.resolve(reader, reader.open_index(index)?)?;
     let (reader, index) = (&*resolved.narrow(reader), resolved.index);
     let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };
-    let search = body.plan(&index.schema, meter_of(reader))?.search;
+    let search = Plan::new(body, &index.schema, meter_of(reader))?.search;
     let by_id =
         Search { query: Query::Ids(vec![id.into()]), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };
     let hits = searcher.search(&by_id).await?.hits;

@@ -2,7 +2,7 @@
 
 use super::body::SearchBody;
 use super::profile::Searcher;
-use super::{answer, fetch, inner_hits};
+use super::{hits, inner_hits};
 use crate::request::meter_of;
 use epochal_dsl::failure::Result;
 use epochal_dsl::query::Parts;
@@ -27,7 +27,7 @@ pub async fn of_hits(
     let fields = body.fields.resolve(searcher.index, None, meter)?;
     let must_fetch = body.source != SourceFilter::All
         && (fields.is_some() || body.fields.scripts.is_some() || !inner_hits.is_empty());
-    let fetched = if must_fetch { fetch(searcher, found, &SourceFilter::All).await? } else { Vec::new() };
+    let fetched = if must_fetch { searcher.fetch(found, &SourceFilter::All).await? } else { Vec::new() };
     let whole_documents = if must_fetch { &fetched } else { documents };
     let visible = &searcher.reader.all_visible(searcher.index, whole_documents)?;
     let mut shown = vec![None; documents.len()];
@@ -74,14 +74,14 @@ pub async fn of_hits(
 /// For each suggested document, all that a hit would show of it, in the same form.
 pub async fn of_completions(searcher: &Searcher<'_>, body: &SearchBody, hits: Vec<Hit>) -> Result<Vec<Vec<u8>>> {
     let found = Found { total: Total::Exactly(0), hits, max_score: None, aggregations: Vec::new() };
-    let documents = fetch(searcher, &found, &body.source).await?;
+    let documents = searcher.fetch(&found, &body.source).await?;
     let extras = of_hits(searcher, body, Parts::default(), &found, &documents).await?;
-    meter_of(searcher.reader).spend(crate::get::room_for(&documents))?;
+    meter_of(searcher.reader).spend(crate::documents::room_for(&documents))?;
     let describe = |(mut document, extras): (Document, Vec<u8>)| {
         epochal_source::hide_source(&searcher.index.schema, &mut document);
         let mut out = Vec::new();
-        answer::write_identity(&mut out, body, &document);
-        answer::write_source(&mut out, &document);
+        hits::write_identity(&mut out, body, &document);
+        hits::write_source(&mut out, &document);
         [out, extras].concat()
     };
     Ok(documents.into_iter().zip(extras).map(describe).collect())

@@ -1,6 +1,6 @@
 //! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All are made from its JSON.
 
-use crate::get::STORED_FIELD_EXPANSION;
+use crate::documents::STORED_FIELD_EXPANSION;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};

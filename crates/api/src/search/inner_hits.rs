@@ -2,19 +2,19 @@
 //!
 //! The gateway makes each hit's record again from its source, and searches that as a group would.
 
-use super::answer::Answer;
-use super::body::{Plan, SearchBody};
+use super::asked_hits::InnerHits;
 use super::fields::Fields;
 use super::highlight::Highlighter;
+use super::hits::Hits;
+use super::plan::Plan;
 use super::profile::Searcher;
 use crate::request::meter_of;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_dsl::json::{self, Object};
 use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_gateway::{Visible, matches_object, rank_objects};
-use epochal_model::{Document, Nested, NestedId, Query, Reduction, Schema, SortBy, SourceFilter};
+use epochal_model::{Document, Nested, NestedId, Query, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested};
 use futures::future::{BoxFuture, FutureExt};
@@ -30,35 +30,6 @@ const WORK_FOR_A_BYTE: usize = 64;
 const WORK_IN_A_MILLISECOND: usize = 512 << 10;
 /// What a list takes in the response, beside its name and its hits.
 const LIST_BYTES: usize = 256;
-
-/// One list that each hit is to have.
-pub struct InnerHits {
-    name: String,
-    nested: Nested,
-    body: SearchBody,
-    /// The parts of its query that have a `_name`.
-    named: Vec<(String, Query)>,
-    /// The lists that each of its own hits is to have.
-    deeper: Vec<InnerHits>,
-}
-
-impl InnerHits {
-    pub fn parse_all(schema: &Schema, asked: &[AskedHits]) -> Result<Vec<InnerHits>> {
-        asked.iter().map(|asked| InnerHits::parse(schema, asked)).collect()
-    }
-
-    fn parse(schema: &Schema, AskedHits { nested, options, named, deeper }: &AskedHits) -> Result<InnerHits> {
-        let deeper = InnerHits::parse_all(schema, deeper)?;
-        let mut options = Object::new("inner_hits", options.clone())?;
-        let name = options.read("name", json::string)?.unwrap_or_else(|| schema.nested_path(nested.path).into());
-        options.ignore(&["ignore_unmapped"]);
-        let mut body = SearchBody::parse_inner(options)?;
-        body.within = Some(nested.path);
-        body.hides_sort_scores = true;
-        let nested = Nested { score_mode: Some(Reduction::Max), ..nested.clone() };
-        Ok(InnerHits { name, nested, body, named: named.clone(), deeper })
-    }
-}
 
 /// Adds `,"inner_hits":{…}` to what each of some whole documents shows.
 pub async fn write(
@@ -124,7 +95,7 @@ impl<'a> List<'a> {
         let meter = meter_of(searcher.reader);
         let schema = &searcher.index.schema;
         let body = &asked.body;
-        let mut plan = body.plan(schema, meter)?;
+        let mut plan = Plan::new(body, schema, meter)?;
         for key in &mut plan.search.sort {
             let SortBy::Objects(sort) = &mut key.by else { continue };
             for level in &mut Arc::make_mut(sort).levels {
@@ -184,7 +155,7 @@ impl Listing<'_> {
                 let InnerHits { name, body, .. } = list.asked;
                 meter_of(self.searcher.reader).spend(2 * (LIST_BYTES + escaped_len(name)))?;
                 emit!(out, if place == 0 { r#","inner_hits":{"# } else { "," }, Quoted(name), ":{");
-                self.answer(list, objects).await?.write_hits(out, body);
+                self.answer(list, objects).await?.write(out, body);
                 emit!(out, if place + 1 == lists.len() { "}}" } else { "}" });
             }
             Ok(())
@@ -192,7 +163,7 @@ impl Listing<'_> {
         write_all.boxed()
     }
 
-    async fn answer(&self, list: &List<'_>, objects: Objects<'_>) -> Result<Answer> {
+    async fn answer(&self, list: &List<'_>, objects: Objects<'_>) -> Result<Hits> {
         let reader = self.searcher.reader;
         let meter = meter_of(reader);
         let work = objects.0.len().saturating_mul(list.scans);
@@ -224,24 +195,20 @@ impl Listing<'_> {
             in_proportion_to(document.bytes() * schema.options.0.source.scans(), || hide_source(schema, document));
             document.source = document.source.take().and_then(|source| list.shown(&source, &opening));
         }
-        let answer = Answer {
+        let hits = Hits {
             indexes: vec![self.searcher.index.clone()],
             origins: Vec::new(),
-            several: None,
-            terminated_early: None,
             order: list.plan.order.clone(),
-            aggregations: Default::default(),
             found,
             total_as_number: self.searcher.total_as_number,
             documents,
             highlights,
             extras,
-            collapse: None,
-            suggestions: Default::default(),
-            profile: None,
+            collapsed: None,
+            orders: Vec::new(),
         };
-        meter.spend(answer.room_for_hits())?;
-        Ok(answer)
+        meter.spend(hits.room())?;
+        Ok(hits)
     }
 
     /// The object has so many `bytes` in all.

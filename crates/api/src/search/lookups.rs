@@ -5,12 +5,31 @@ use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::lookups::{LookedUp, Lookup, Lookups};
+use epochal_dsl::meter::Meter;
 use epochal_gateway::Reader;
 use epochal_model::{Index, Pattern, Query, SourceFilter};
 use epochal_suggest::Corpus;
+use futures::FutureExt;
 use serde_json::Value as Json;
 
-pub async fn answer(reader: &Reader, index: &Index, lookups: &Lookups) -> Result<()> {
+/// Compiles a search, and again if it has had to look anything up.
+pub async fn compile<T>(
+    reader: &Reader,
+    index: &Index,
+    meter: Meter<'_>,
+    compile: impl Fn(Meter) -> Result<T>,
+) -> Result<T> {
+    let lookups = Lookups::default();
+    let meter = Meter { lookups: Some(&lookups), ..meter };
+    let compiled = compile(meter)?;
+    if lookups.wanted().is_none() {
+        return Ok(compiled);
+    }
+    answer(reader, index, &lookups).boxed().await?;
+    compile(meter)
+}
+
+async fn answer(reader: &Reader, index: &Index, lookups: &Lookups) -> Result<()> {
     while let Some(lookup) = lookups.wanted() {
         lookups.answer(match lookup {
             Lookup::Likeness(options) => {
@@ -26,8 +45,18 @@ pub async fn answer(reader: &Reader, index: &Index, lookups: &Lookups) -> Result
     Ok(())
 }
 
+/// The first of a search's `indices_boost` that is meant for an index.
+pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Result<Option<f32>> {
+    for (pattern, boost) in boosts {
+        if pattern == "_all" || is_named(reader, index, std::slice::from_ref(pattern))? {
+            return Ok(Some(*boost));
+        }
+    }
+    Ok(None)
+}
+
 /// Whether an index, or an alias of it, fits any of some patterns.
-pub fn is_named(reader: &Reader, index: &Index, patterns: &[String]) -> Result<bool> {
+fn is_named(reader: &Reader, index: &Index, patterns: &[String]) -> Result<bool> {
     let aliases = reader.aliases().filter(|(_, id)| *id == index.id).map(|(alias, _)| &alias.name);
     let names = Vec::from_iter(aliases.chain([&index.name]));
     for pattern in patterns.iter().map(|pattern| Pattern::new(pattern)) {
@@ -58,7 +87,8 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
         return Ok(Vec::new());
     };
     if stored.is_some() {
-        let text = crate::get::stored_values(index.1, found.indexed(), std::slice::from_ref(&path), meter_of(reader))?;
+        let text =
+            crate::documents::stored_values(index.1, found.indexed(), std::slice::from_ref(&path), meter_of(reader))?;
         let mut fields = if text.is_empty() { Json::Null } else { json::parse_search(&text, meter_of(reader))? };
         return Ok(fields.get_mut(&path).map(Json::take).map(json::one_or_many).unwrap_or_default());
     }

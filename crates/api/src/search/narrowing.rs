@@ -1,10 +1,10 @@
 //! The further searches that one search may need: each is its query again, narrowed by filters, at the same epoch.
 
-use super::answer::Answer;
 use super::body::{Outer, SearchBody};
+use super::hits::Hits;
+use super::page;
+use super::plan::Plan;
 use super::profile::Searcher;
-use super::run_on;
-use crate::names::Resolved;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
@@ -201,13 +201,13 @@ impl<'a> Narrower<'a> {
 
     /// Likewise for a whole body, which may ask for sources and highlights. Those are of the search's own words, and of
     /// any in `also_marked`.
-    pub fn answer<'b>(
+    pub fn hits<'b>(
         &'b self,
         scope: &'b Scope<'b>,
         body: &'b SearchBody,
         also_marked: Option<&'b Query>,
-    ) -> BoxFuture<'b, Result<Answer>> {
-        let answer = async move {
+    ) -> BoxFuture<'b, Result<Hits>> {
+        let find = async move {
             let _turn = if scope.is_empty() { None } else { Some(self.turn().await?) };
             let mut outer = self.outer.clone();
             if let Some(other) = also_marked {
@@ -217,18 +217,16 @@ impl<'a> Narrower<'a> {
             loop {
                 let among = leaders.map(|(leaders, _)| scope.and(leaders));
                 let mut narrowed = body.inside(outer.clone(), self.narrow(among.as_ref().unwrap_or(scope)).await?);
-                narrowed.total_as_number = self.searcher.total_as_number;
                 narrowed.count_up_to = narrowed.count_up_to.filter(|_| scope.count.is_none());
-                // The reader keeps to the filter of an alias already.
-                let mut answer = run_on(self.searcher.reader, &narrowed, Resolved::whole(self.index.clone())).await?;
-                answer.found.total = scope.count.map_or(answer.found.total, Total::Exactly);
+                let mut hits = page::find_inner(self.searcher, &narrowed).await?;
+                hits.found.total = scope.count.map_or(hits.found.total, Total::Exactly);
                 // Every other match comes after all of the leaders, so a full page of them is the right one.
-                if leaders.take().is_none_or(|(_, size)| answer.found.hits.len() == size) {
-                    return Ok(answer);
+                if leaders.take().is_none_or(|(_, size)| hits.found.hits.len() == size) {
+                    return Ok(hits);
                 }
             }
         };
-        answer.boxed()
+        find.boxed()
     }
 
     /// A filter for the leaders, if they are likely to fill a scope's page, and the size of that.
@@ -238,7 +236,7 @@ impl<'a> Narrower<'a> {
             return Ok(None);
         }
         let scratch = self.meter().account.part();
-        let page = body.plan(&self.index.schema, self.meter().on(&scratch))?.search;
+        let page = Plan::new(body, &self.index.schema, self.meter().on(&scratch))?.search;
         let is_by_script = page.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)));
         if is_by_script || LEADERS_PER_TOP_HIT * (page.from + page.size) as f64 > scope.share * LEADERS as f64 {
             return Ok(None);

@@ -1,7 +1,7 @@
 //! `"profile": true`. What a search costs here is steps and postings, so those are shown in place of Lucene's timings.
 
 use epochal_gateway::{Phase, Profile, Reader};
-use epochal_model::{Error, Found, Index, Query, Search};
+use epochal_model::{Document, Error, Found, Index, Query, Search, SourceFilter};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -34,21 +34,26 @@ impl Searcher<'_> {
         }
     }
 
+    /// The documents of what it has found.
+    pub async fn fetch(&self, found: &Found, filter: &SourceFilter) -> Result<Vec<Document>, Error> {
+        if found.hits.is_empty() { Ok(Vec::new()) } else { self.reader.fetch(self.index, &found.hits, filter).await }
+    }
+
     pub async fn rewrite(&self, query: &Query) -> Result<Query, Error> {
         self.reader.rewrite(self.index, query, self.profile.as_ref()).await
     }
 
-    /// About how much memory [`Searcher::into_profile`] takes.
+    /// About how much memory [`Searcher::take_profile`] takes.
     pub fn room_for_profile(&self) -> usize {
         let Some(profile) = self.profile.as_ref().map(Mutex::lock) else { return 0 };
         BYTES_FOR_A_SHARD * profile.shards.len() + 2 * profile.plans.iter().map(String::len).sum::<usize>()
     }
 
     /// The clients that have types for a profile require each shard's `id`, `searches` and `aggregations`.
-    pub fn into_profile(self) -> Option<Json> {
+    pub fn take_profile(&self) -> Option<Json> {
         let index = self.index;
         let Profile { plans, shards, steps, rounds, postings_scanned, postings_moved, documents_checked } =
-            self.profile?.into_inner();
+            std::mem::take(&mut *self.profile.as_ref()?.lock());
         let shard = |(shard, steps): (u32, u64)| {
             let group = index.group_of_shard(shard).0;
             let id = format!("[group-{group}][{}][{shard}]", index.name);

@@ -4,8 +4,11 @@
 //! whose answer was lost can be sent again. A search that would make the id too long for a URL is attached to the pin.
 
 use super::answer::Answer;
-use super::body::SearchBody;
-use super::{Target, run_on, several, take_common_params};
+use super::body::{SearchBody, Target};
+use super::one::run_on;
+use super::options::take_common_params;
+use super::plan::not_a_scroll_id;
+use super::several;
 use crate::names::{Resolved, Selection};
 use crate::pins;
 use crate::reply::{Reply, sends_scroll_ids_in_urls};
@@ -97,12 +100,12 @@ impl Id {
         let Some(bytes) = self.attached else { return Ok((self.parameters.clone(), self.body.clone())) };
         // Escapes make no search so much longer.
         if bytes > 8 * MAX_SEARCH_BYTES {
-            return Err(not_an_id());
+            return Err(not_a_scroll_id());
         }
         request.account.charge(bytes * 4)?;
         let text = request.gateway.attachment(pin, bytes, request.deadline.left()).await?;
         let text = text.ok_or_else(|| ErrorKind::PinMissing.because("the scroll has expired or was closed"))?;
-        in_proportion_to(bytes * 10, || serde_json::from_str(&text)).map_err(|_| not_an_id())
+        in_proportion_to(bytes * 10, || serde_json::from_str(&text)).map_err(|_| not_a_scroll_id())
     }
 }
 
@@ -292,7 +295,7 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
     }
     let mut page: Option<Answer> = None;
     while let Some(&number) = cursor.indexes.last() {
-        let taken = page.as_ref().map_or(0, |page| page.found.hits.len());
+        let taken = page.as_ref().map_or(0, |page| page.hits.found.hits.len());
         // Clients may take a short page for the last. But a batch of writes is for one index.
         if taken == body.size() || (taken > 0 && body.chooses_writes) {
             break;
@@ -303,14 +306,14 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         let room = body.size() - taken;
         let of_part = body.for_scroll(cursor.after.take(), room, cursor.total.is_none());
         let part = run_on(reader, &of_part, body.resolve(reader, index.clone())?).await?;
-        cursor.total.get_or_insert(part.total().0);
-        cursor.after = part.found.hits.last().map(|hit| hit.sort.to_vec());
-        if part.found.hits.len() < room {
+        cursor.total.get_or_insert(part.hits.total().0);
+        cursor.after = part.hits.found.hits.last().map(|hit| hit.sort.to_vec());
+        if part.hits.found.hits.len() < room {
             cursor.indexes.pop();
             cursor.after = None;
         }
         match &mut page {
-            Some(page) if taken > 0 => page.append(part),
+            Some(page) if taken > 0 => page.hits.append(part.hits),
             _ => page = Some(part),
         }
     }
@@ -318,14 +321,14 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         Some(page) => page,
         None => several::run(reader, body, Vec::new()).await?,
     };
-    answer.found.total = Total::Exactly(*cursor.total.get_or_insert(0));
+    answer.hits.found.total = Total::Exactly(*cursor.total.get_or_insert(0));
     Ok((answer, cursor))
 }
 
 async fn count(reader: &Reader, body: &SearchBody, indexes: &[Resolved]) -> Result<u64> {
     let mut total = 0;
     for index in indexes {
-        total += run_on(reader, &body.for_count(), index.clone()).await?.total().0;
+        total += run_on(reader, &body.for_count(), index.clone()).await?.hits.total().0;
     }
     Ok(total)
 }
@@ -374,7 +377,7 @@ pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<R
 
     let pit = PinUse { pin: pin_of(&id)?, keep_alive };
     request.account.charge(id.len() * ID_EXPANSION)?;
-    let id = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
+    let id = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_a_scroll_id)?;
     let (parameters, body) = id.search(&request, pit.pin).await?;
     let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
     let (mut body, typed_keys) = parse_search(&mut original, id.cursor.names.as_deref())?;
@@ -454,14 +457,10 @@ fn pin_of(id: &str) -> Result<Pin> {
     id.get(..PIN_CHARACTERS)
         .and_then(|pin| pins::decode(pin).ok())
         .filter(|pin| !pin.chooses_writes())
-        .ok_or_else(not_an_id)
+        .ok_or_else(not_a_scroll_id)
 }
 
 fn decode(id: &str) -> Option<Id> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(id.get(PIN_CHARACTERS..)?).ok()?;
     serde_json::from_slice(&bytes).ok().filter(|id: &Id| id.cursor.total.is_some())
-}
-
-pub fn not_an_id() -> Failure {
-    Failure::illegal("Cannot parse scroll id")
 }

@@ -3,16 +3,18 @@
 use super::aggregations::{Aggregations, check_buckets};
 use super::answer::Answer;
 use super::body::SearchBody;
+use super::hits::Hits;
+use super::lookups;
+use super::one::run_on;
+use super::plan::Plan;
 use super::rescore::Rescorer;
-use super::run_on;
 use crate::names::Resolved;
 use crate::request::meter_of;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_dsl::json;
 use epochal_dsl::merged::Merger;
 use epochal_dsl::meter::Meter;
-use epochal_dsl::sort::{Order, SortTypes};
+use epochal_dsl::sort::Order;
 use epochal_gateway::{PooledStatistics, Reader};
 use epochal_model::{Found, Index, Schema, Total};
 use serde_json::Value as Json;
@@ -22,46 +24,8 @@ use std::sync::Arc;
 /// Any index may have the whole page, so each gives up to that many documents.
 const MAX_HITS: usize = 50_000;
 
-const MAX_BOOSTS: usize = 256;
 /// Reading the indexes' aggregations and adding them up is like scanning them so many times, and takes as much memory.
 const WORK_FOR_A_BYTE: usize = 60;
-
-/// What the search of each index knows of all of them.
-pub struct Among {
-    pub indexes: Vec<Arc<Index>>,
-    pub sort: SortTypes,
-}
-
-/// What the answer of several indexes has in place of one's.
-pub struct Merged {
-    /// By index.
-    pub orders: Vec<Order>,
-    /// Without and with `typed_keys`.
-    pub aggregations: Option<[Json; 2]>,
-}
-
-pub fn parse_boosts(name: &str, json: Json) -> Result<Vec<(String, f32)>> {
-    let mut boosts = Vec::new();
-    for entry in json::one_or_many(json) {
-        for (pattern, boost) in json::members(name, entry)? {
-            boosts.push((pattern, json::number(name, boost)? as f32));
-        }
-    }
-    if boosts.len() > MAX_BOOSTS || boosts.iter().any(|(_, boost)| !(0.0..=f32::MAX).contains(boost)) {
-        return Err(Failure::illegal(format!("[{name}] takes at most {MAX_BOOSTS} boosts, and none that is negative")));
-    }
-    Ok(boosts)
-}
-
-/// The first that is meant for an index.
-pub fn boost_of(reader: &Reader, index: &Index, boosts: &[(String, f32)]) -> Result<Option<f32>> {
-    for (pattern, boost) in boosts {
-        if pattern == "_all" || super::lookups::is_named(reader, index, std::slice::from_ref(pattern))? {
-            return Ok(Some(*boost));
-        }
-    }
-    Ok(None)
-}
 
 /// The reader by which each of some indexes is to be searched. If the search asks for that, it scores by the statistics of all.
 pub async fn scoring_reader<'a>(
@@ -76,7 +40,7 @@ pub async fn scoring_reader<'a>(
     for index in indexes {
         let scratch = reader.account().part();
         let meter = meter_of(reader).on(&scratch);
-        let mut plan = super::plan(reader, body, index, meter).await?;
+        let mut plan = lookups::compile(reader, index, meter, |meter| Plan::new(body, &index.schema, meter)).await?;
         let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, meter, &mut plan.parts)?;
         let queries = Vec::from_iter([&plan.search.query].into_iter().chain(rescorers.iter().map(|it| &it.query)));
         statistics.add(reader.scoring_statistics(index, &queries).await?);
@@ -106,7 +70,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) ->
     let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
     let mut max_score = None;
     for (origin, index) in resolved.iter().enumerate() {
-        let Answer { found, documents, highlights, extras, order, aggregations, .. } =
+        let Answer { hits: Hits { found, documents, highlights, extras, order, .. }, aggregations, .. } =
             run_on(reader, &of_each, index.clone()).await?;
         orders.push(order);
         max_score = found.max_score.into_iter().chain(max_score).reduce(f32::max);
@@ -146,27 +110,25 @@ pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) ->
             check_buckets(buckets).map(|()| [plain, typed])
         })
     });
-    let several = Some(Box::new(Merged { orders, aggregations: aggregations.transpose()? }));
+    let merged_aggregations = aggregations.transpose()?.map(Box::new);
     let (hits, documents, highlights, extras, origins) = page.collect();
     let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
     let max_score = max_score.filter(|_| body.size() > 0);
     let found = Found { total, hits, max_score, aggregations: Vec::new() };
-    Ok(Answer {
-        total_as_number: body.total_as_number,
+    let total_as_number = body.total_as_number;
+    let hits = Hits {
         indexes,
         origins,
-        several,
-        terminated_early: None,
         order,
-        aggregations: Default::default(),
+        orders,
         found,
+        total_as_number,
         documents,
         highlights,
         extras,
-        collapse: None,
-        suggestions: Default::default(),
-        profile: None,
-    })
+        collapsed: None,
+    };
+    Ok(Answer { merged_aggregations, ..Answer::of(hits) })
 }
 
 fn text_of(aggregations: &Aggregations) -> Option<Vec<u8>> {

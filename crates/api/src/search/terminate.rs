@@ -16,10 +16,10 @@ pub fn run<'a>(
 ) -> BoxFuture<'a, Result<Answer>> {
     Box::pin(async move {
         let [index] = index.ok_or_else(|| Failure::illegal("[terminate_after] needs exactly one index"))?;
-        let mut answer = super::run_on(reader, &body.cut_short()?, index).await?;
-        let (count, _) = answer.total();
-        answer.terminated_early = Some(answer.found.total == Total::MoreThan(count));
-        answer.found.total =
+        let mut answer = super::one::run_on(reader, &body.cut_short()?, index).await?;
+        let (count, _) = answer.hits.total();
+        answer.terminated_early = Some(answer.hits.found.total == Total::MoreThan(count));
+        answer.hits.found.total =
             body.count_up_to.filter(|&limit| limit < count).map_or(Total::Exactly(count), Total::MoreThan);
         Ok(answer)
     })

@@ -1,6 +1,7 @@
 //! `_validate/query`: whether a query fits the mappings of some indexes. It is compiled, and not run.
 
 use super::body::SearchBody;
+use super::plan::Plan;
 use crate::names::Selection;
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
@@ -57,7 +58,7 @@ fn judge(indexes: &[Arc<Index>], body: &SearchBody, meter: Meter) -> Result<Vec<
     for index in indexes {
         // What the query would look up is only noted, since nothing is run.
         let (account, lookups) = (meter.account.part(), Lookups::default());
-        let fault = match body.plan(&index.schema, Meter { lookups: Some(&lookups), ..meter.on(&account) }) {
+        let fault = match Plan::new(body, &index.schema, Meter { lookups: Some(&lookups), ..meter.on(&account) }) {
             Ok(_) => None,
             Err(failure) if failure.status == 400 => Some(failure.reason),
             Err(failure) => return Err(failure),

@@ -1,7 +1,6 @@
 //! One write, whether a URL or a line of a `_bulk` describes it.
 
-use super::RESULT_BYTES;
-use crate::PRIMARY_TERM;
+use crate::documents::{MAX_ROUTING_BYTES, PRIMARY_TERM};
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
@@ -16,7 +15,8 @@ use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc};
 
 const MAX_ID_BYTES: usize = 512;
-pub const MAX_ROUTING_BYTES: usize = 512;
+/// About the length of one item's result.
+pub const RESULT_BYTES: usize = 200;
 /// No version is ever given this number.
 const NO_SUCH_SEQ: Seq = i64::MAX as Seq;
 

@@ -5,10 +5,9 @@ mod item;
 mod lenient;
 mod shown;
 
-pub(crate) use item::MAX_ROUTING_BYTES;
 pub use item::{Verb, VersionType};
 
-use crate::PRIMARY_TERM;
+use crate::documents::PRIMARY_TERM;
 use crate::reply::Reply;
 use crate::request::Request;
 use bytes::Bytes;
@@ -18,12 +17,10 @@ use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
 use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
 use epochal_platform::{Deadline, in_proportion_to};
-use item::{Item, Shared};
+use item::{Item, RESULT_BYTES, Shared};
 use shown::Filters;
 use std::time::Duration;
 
-/// About the length of one item's result.
-const RESULT_BYTES: usize = 200;
 /// So much of the timeout is kept back for writing each.
 const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
 

@@ -6,8 +6,8 @@ mod script;
 
 use crate::Jobs;
 use epochal_api::names::Selection;
+use epochal_api::path::segments;
 use epochal_api::request::Request;
-use epochal_api::route::segments;
 use epochal_api::shared::SearchBody;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};

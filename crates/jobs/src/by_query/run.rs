@@ -182,7 +182,7 @@ impl Run<'_> {
             let Some(begun) = Scroll::begin(&request, &account, &first, KEEP_ALIVE).await? else {
                 return Ok(self.end(Counts::default()));
             };
-            let has_work = !begun.page.value.documents.is_empty() && self.job.max_docs > 0;
+            let has_work = !begun.page.value.hits.documents.is_empty() && self.job.max_docs > 0;
             let mut scroll = begun.scroll;
             drop(request);
             self.step.note_pin(scroll.pin());
@@ -329,13 +329,13 @@ impl Run<'_> {
         let mut advanced =
             if let LookAhead::At(ahead, _) = &progress.look_ahead { ahead } else { &progress.scroll }.clone();
         let page = advanced.next(request, account, &search, None).await?.value;
-        let total = page.total().0.min(job.max_docs);
-        if page.documents.is_empty() {
+        let total = page.hits.total().0.min(job.max_docs);
+        if page.hits.documents.is_empty() {
             return Ok(Page { advanced, total, source: None, matches: 0, writes: VecDeque::new() });
         }
         let unmade = job.missing_destination(progress).map(|destination| (destination.index.clone(), NOT_MADE));
         let index = progress.destination.clone().or(unmade);
-        let index = index.unwrap_or_else(|| (page.indexes[0].name.clone(), page.indexes[0].id));
+        let index = index.unwrap_or_else(|| (page.hits.indexes[0].name.clone(), page.hits.indexes[0].id));
         let mut meter = request.meter().on(account);
         if job.script.is_some() {
             // A request keeps the rules that it began with, though an upgrade is finished meanwhile.
@@ -346,11 +346,12 @@ impl Run<'_> {
             None => None,
         };
         // Nothing tells beforehand how long a script takes.
-        let (bytes, matches) = (if script.is_some() { usize::MAX } else { account.charged() }, page.documents.len());
-        let writes = page.documents.into_iter().map(|document| {
+        let (bytes, matches) =
+            (if script.is_some() { usize::MAX } else { account.charged() }, page.hits.documents.len());
+        let writes = page.hits.documents.into_iter().map(|document| {
             let written = document.epoch;
             let write = match &script {
-                Some(script) => match job.task.write_edited(script, &index, &page.indexes[0], document, meter) {
+                Some(script) => match job.task.write_edited(script, &index, &page.hits.indexes[0], document, meter) {
                     // The pages before this one are still to be written.
                     Err(failure) if is_ahead && failure.is_final() && !failure.is_over_budget() => None,
                     write => write?,
@@ -360,7 +361,7 @@ impl Run<'_> {
             Ok(write.map(|write| (write, written)))
         });
         let writes = in_proportion_to(bytes, || writes.filter_map(Result::transpose).collect::<Result<_>>())?;
-        Ok(Page { advanced, total, source: Some(page.indexes[0].clone()), matches, writes })
+        Ok(Page { advanced, total, source: Some(page.hits.indexes[0].clone()), matches, writes })
     }
 
     /// Tells whether there may be another. If it fails, the scroll stays where it was.

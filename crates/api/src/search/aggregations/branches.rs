@@ -1,7 +1,7 @@
 //! Has the engine work out the aggregations inside buckets together with the buckets, where it can.
 
 use super::filters::Within;
-use super::{Aggregation, Kind, Outcome};
+use super::tree::{Aggregation, Kind, Outcome};
 use epochal_gateway::is_decided_by_rows;
 use epochal_model::{self as model, Aggregated, Branch, Fork, Query, Schema, Value, number};
 

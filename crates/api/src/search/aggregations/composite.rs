@@ -3,8 +3,9 @@
 //! It walks the combinations depth first. One search gives the first field's values, and each of those that the page
 //! reaches takes a further search for the second field's, and so on.
 
+use super::common::{MAX_BUCKETS, WriteInner, in_order, look_up};
 use super::missing::lacking;
-use super::{MAX_BUCKETS, Outcome, WriteInner, in_order, look_up, selector};
+use super::selector;
 use crate::search::narrowing::{Narrower, Scope};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -128,7 +129,7 @@ impl Composite {
         page.iter().map(filter).collect()
     }
 
-    pub fn write(&self, out: &mut Vec<u8>, Outcome { combinations, .. }: &Outcome, inner: WriteInner) {
+    pub fn write(&self, out: &mut Vec<u8>, combinations: &[(Key, u64)], inner: WriteInner) {
         if let Some((last, _)) = combinations.last() {
             emit!(out, r#""after_key":"#);
             self.write_key(out, last);

@@ -4,7 +4,7 @@
 //! them into intervals, and has those counted by a second search.
 
 use super::calendar::Calendar;
-use super::{BUCKET_BYTES, MAX_BUCKETS, WriteInner};
+use super::common::{BUCKET_BYTES, MAX_BUCKETS, WriteInner};
 use crate::search::narrowing::{Narrower, Scope};
 use epochal_dsl::date_math::End;
 use epochal_dsl::failure::{Failure, Result};
@@ -61,7 +61,7 @@ impl Dates {
             extent = keys.iter().take(2).filter_map(|key| key.as_i64()).collect();
             extent.sort_unstable();
         }
-        super::allow_order_by_key(options);
+        super::common::allow_order_by_key(options);
         let keyed = options.read("keyed", json::flag)?.unwrap_or(false);
         Ok(Dates { field: id, calendar, min_count, extent, keyed, is_spelled })
     }

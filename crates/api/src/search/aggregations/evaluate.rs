@@ -4,8 +4,9 @@
 //! be too large, a second fills just the buckets that are shown. A bucket that neither can fill, such as that of a filter
 //! on words, is a search of its own, filtered by what the bucket stands for.
 
+use super::common::{BUCKET_BYTES, check_buckets};
 use super::filters::Within;
-use super::{Aggregation, BUCKET_BYTES, Kind, MAX_BUCKETS, Outcome};
+use super::tree::{Aggregation, Kind, Outcome};
 use crate::search::narrowing::{CONCURRENT_SEARCHES, Narrower, Scope};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
@@ -112,7 +113,7 @@ impl<'a> Evaluation<'a> {
                         self.add_buckets(terms.finish(&mut outcome.result, self.meter)?)?;
                         self.meter.spend(outcome.result.as_ref().map_or(0, room_for))?;
                     }
-                    Kind::TopHits(body) => outcome.hits = Some(Box::new(narrower.answer(scope, body, None).await?)),
+                    Kind::TopHits(body) => outcome.hits = Some(Box::new(narrower.hits(scope, body, None).await?)),
                     Kind::Composite(composite) => {
                         outcome.combinations = composite.page(narrower, scope).await?;
                         self.add_buckets(outcome.combinations.len())?;
@@ -209,15 +210,6 @@ impl<'a> Evaluation<'a> {
         }
         Ok(())
     }
-}
-
-/// Fails if an answer may not show so many buckets.
-pub fn check_buckets(buckets: usize) -> Result<()> {
-    if buckets > MAX_BUCKETS {
-        let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower a [size] or widen an [interval]");
-        return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
-    }
-    Ok(())
 }
 
 /// Nothing matches where there is no result at all.

@@ -1,7 +1,7 @@
 //! The aggregations whose buckets are queries: `filter`, `filters`, `missing` and `global`; and `nested` and
 //! `reverse_nested`, which go from documents to their objects and back.
 
-use super::WriteInner;
+use super::common::WriteInner;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;

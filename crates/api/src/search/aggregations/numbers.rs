@@ -1,6 +1,6 @@
 //! The aggregations of numbers: `range`, `histogram`, and `stats` with its parts.
 
-use super::{MAX_BUCKETS, WriteInner};
+use super::common::{MAX_BUCKETS, WriteInner};
 use epochal_dsl::date_math::{DateReader, End};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -344,7 +344,7 @@ fn parse_histogram(options: &mut Object) -> Result<Shape> {
     if matches!(extent, [Some(low), Some(high)] if low > high) {
         return Err(Failure::illegal("[extended_bounds] has its [max] below its [min]"));
     }
-    super::allow_order_by_key(options);
+    super::common::allow_order_by_key(options);
     let offset = options.read("offset", json::number)?.unwrap_or(0.0);
     Ok(Shape::Histogram { width, offset, min_count: options.read("min_doc_count", json::count)?.unwrap_or(0), extent })
 }

@@ -1,6 +1,7 @@
 //! `bucket_script`, `bucket_selector` and `bucket_sort`, which work on the finished buckets of the aggregation around them.
 
-use super::{Aggregation, Kind, Outcome, count};
+use super::count;
+use super::tree::{Aggregation, Kind, Outcome};
 use crate::search::scripts::{give_way_after, run_once};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};

@@ -37,7 +37,7 @@ pub fn parse(
         return refuse("cannot read [_id] or [_source]; use a field's doc values");
     }
     let of_any_values = ["terms", "cardinality", "value_count"].contains(&type_name);
-    let (field, kind) = match name.map(|name| super::look_up(schema, type_name, &name)).transpose()? {
+    let (field, kind) = match name.map(|name| super::common::look_up(schema, type_name, &name)).transpose()? {
         None => {
             let kinds = [("string", Keyword), ("long", Long), ("double", Double), ("number", Double)];
             (None, options.choice("value_type", &kinds)?.unwrap_or(if of_any_values { Keyword } else { Double }))

@@ -1,8 +1,10 @@
 //! The `terms` aggregation.
 
+use super::common::{MAX_BUCKETS, WriteInner};
+use super::count;
 use super::missing::lacking;
 use super::selector::{self, Selector};
-use super::{Kind, MAX_BUCKETS, Outcome, WriteInner, count};
+use super::tree::{self, Kind, Outcome};
 use crate::search::narrowing::{Narrower, Scope};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -55,7 +57,7 @@ struct MetricOrder {
 
 impl MetricOrder {
     /// The lowest comes first.
-    fn rank(&self, aggregation: &super::Aggregation, result: &Option<Aggregated>) -> (bool, f64) {
+    fn rank(&self, aggregation: &tree::Aggregation, result: &Option<Aggregated>) -> (bool, f64) {
         let metric = match (&aggregation.kind, result) {
             (Kind::Numbers(numbers), _) => numbers.metric(&self.metric, result),
             (Kind::Filters(_), Some(Aggregated::Counts(counts))) => counts[0].1 as f64,
@@ -72,7 +74,7 @@ impl Terms {
         [counted, listed]: [Option<FieldId>; 2],
         field: Option<&Field>,
         options: &mut Object,
-        inner: &[super::Aggregation],
+        inner: &[tree::Aggregation],
         meter: Meter,
     ) -> Result<Terms> {
         let size = options.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
@@ -254,7 +256,7 @@ impl Terms {
     }
 
     /// Keeps the best buckets before anything is worked out inside them, if the engine has given every one's metric.
-    pub fn choose_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) -> bool {
+    pub fn choose_by_metric(&self, inner: &[tree::Aggregation], outcome: &mut Outcome) -> bool {
         let (Some(order), Some(Aggregated::Terms(result)), Some(subtrees)) =
             (&self.by_metric, &mut outcome.result, &outcome.subtrees)
         else {
@@ -264,7 +266,7 @@ impl Terms {
         if self.missing.is_some() || metric.missing.is_some() || metric.request_count() != 1 {
             return false;
         }
-        let place: usize = inner[..order.place].iter().map(super::Aggregation::request_count).sum();
+        let place: usize = inner[..order.place].iter().map(tree::Aggregation::request_count).sum();
         let rank = |bucket: &Bucket| {
             let subtree = subtrees.binary_search_by(|it| it.key.cmp(&bucket.value)).ok().map(|at| &subtrees[at]);
             match subtree.and_then(|subtree| subtree.inner.get(place)) {
@@ -283,7 +285,7 @@ impl Terms {
     }
 
     /// Otherwise it keeps them once the aggregations inside all of them are known.
-    pub fn order_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) {
+    pub fn order_by_metric(&self, inner: &[tree::Aggregation], outcome: &mut Outcome) {
         let (Some(order), Some(Aggregated::Terms(result))) = (&self.by_metric, &mut outcome.result) else {
             return;
         };
@@ -324,8 +326,8 @@ fn cut(result: &mut TermsResult, size: usize) {
     result.buckets.truncate(size);
 }
 
-fn parse_metric(path: &str, direction: Json, inner: &[super::Aggregation]) -> Result<MetricOrder> {
-    let metric_of = |aggregation: &super::Aggregation| {
+fn parse_metric(path: &str, direction: Json, inner: &[tree::Aggregation]) -> Result<MetricOrder> {
+    let metric_of = |aggregation: &tree::Aggregation| {
         let rest = path.strip_prefix(&aggregation.name)?;
         let metric = if rest.is_empty() { "value" } else { rest.strip_prefix('.')? };
         let is_known = match &aggregation.kind {
@@ -344,7 +346,7 @@ fn parse_metric(path: &str, direction: Json, inner: &[super::Aggregation]) -> Re
 }
 
 /// The order of the engine's buckets, which breaks the ties of any metric.
-fn parse_order(json: Json, inner: &[super::Aggregation]) -> Result<(BucketOrder, Option<MetricOrder>)> {
+fn parse_order(json: Json, inner: &[tree::Aggregation]) -> Result<(BucketOrder, Option<MetricOrder>)> {
     let mut by_metric = None;
     let mut levels = Vec::new();
     for level in json::one_or_many(json) {
