@@ -3,7 +3,7 @@
 //! `restarting` and `vacating` take it on trust that a seat has one process at a time, which has recovered since the last one
 //! decided anything. This shows it, for `consensus::tenure`. Two processes that *work together* stand for a commit, an election
 //! and a fresh read alike. That seat or another may be vacated and given back, in one step each. Nobody gives way to a machine
-//! that still runs.
+//! that still runs. No clock plays a part.
 
 use crate::{THREE, assert_breaks, assert_holds, require};
 use stateright::{Model, Property};
@@ -22,6 +22,8 @@ const PROCESSES: [usize; 4] = [0, 1, 2, 3];
 enum Safeguard {
     /// `Ballot::tenures`: they are on a member's disk before it vouches for anything.
     Saved,
+    /// `Context::claim`: a claim is on its member's disk before anybody hears of it.
+    ClaimsAreSaved,
     /// `Tenures::merge`: where neither list follows from the other, the seats on which they differ go to nobody.
     ForksAreVoid,
     /// `Links::admit`: a list counts in an envelope as in a fence, also for its sender's own seat.
@@ -35,8 +37,8 @@ struct Succession {
     without: Option<Safeguard>,
     /// The seat that may be vacated.
     absent: usize,
-    /// Whether the wall clock numbers a claim above those that have been forgotten, as in `Holders::claim`.
-    has_clocks: bool,
+    /// The processes whose disks take claims, but fail whenever they answer a peer. They may forget what they have granted.
+    failing: &'static [usize],
     max_restarts: u8,
     max_claims: u8,
 }
@@ -67,6 +69,8 @@ enum Seating {
 
 /// Recovery fences each of two peers, and then surveys each.
 const CALLS: u8 = 4;
+/// As in `Holders::claim`. It is a margin: no history of up to five claims needs it.
+const STRIDE: u8 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Process {
@@ -161,7 +165,13 @@ impl Succession {
     /// `RESTARTS` and `CLAIMS` set wider bounds.
     fn new(without: Option<Safeguard>, absent: usize) -> Self {
         let bound = |name, least| std::env::var(name).map_or(least, |it| it.parse().expect("a bound is a number"));
-        Self { without, absent, has_clocks: true, max_restarts: bound("RESTARTS", 2), max_claims: bound("CLAIMS", 3) }
+        Self {
+            without,
+            absent,
+            failing: &PROCESSES,
+            max_restarts: bound("RESTARTS", 2),
+            max_claims: bound("CLAIMS", 3),
+        }
     }
 
     fn has(&self, safeguard: Safeguard) -> bool {
@@ -201,6 +211,16 @@ impl Succession {
         if follows(told, state.processes[process].known) || !self.has(Safeguard::LateFencesTellNothing) {
             self.learn(state, process, told);
         }
+        self.answer(state, process);
+    }
+
+    /// The list that a peer is told, or has been granted.
+    fn answer(&self, state: &mut State, process: usize) -> Tenures {
+        let it = &mut state.processes[process];
+        if !self.failing.contains(&process) {
+            it.disk = it.known;
+        }
+        it.known
     }
 
     fn recover(&self, state: &mut State, process: usize, machine: usize, has_one_peer: bool) -> Option<()> {
@@ -213,11 +233,16 @@ impl Succession {
         let peers = &both[..if has_one_peer { 1 } else { 2 }];
         if own.is_none() {
             require(!has_one_peer || state.seating(&[process, peers[0]]) == Seating::Vacant)?;
-            peers.iter().for_each(|&peer| self.learn(state, process, state.processes[peer].known));
+            for &peer in peers {
+                let report = self.answer(state, peer);
+                self.learn(state, process, report);
+            }
             state.claims += 1;
             let it = &mut state.processes[process];
-            let clock = if self.has_clocks { state.claims * 4 } else { 0 };
-            it.known[me] = Tenure { number: clock.max(it.known[me].number + 1), nonce: state.claims };
+            it.known[me] = Tenure { number: (it.known[me].number + 1).next_multiple_of(STRIDE), nonce: state.claims };
+            if self.has(Safeguard::ClaimsAreSaved) {
+                it.disk = it.known;
+            }
             (it.own, it.has_one_peer) = (Some(it.known[me]), has_one_peer);
             return Some(());
         }
@@ -238,7 +263,7 @@ impl Succession {
     }
 
     fn survey(&self, state: &mut State, process: usize, peer: usize, turn: usize) {
-        let (report, seating) = (state.processes[peer].known, state.seating(&[process, peer]));
+        let (report, seating) = (self.answer(state, peer), state.seating(&[process, peer]));
         self.learn(state, process, report);
         let it = &mut state.processes[process];
         if Some(report[seat_of(process)]) != it.own || it.has_one_peer && seating != Seating::Vacant {
@@ -391,22 +416,22 @@ impl Model for Succession {
 }
 
 #[test]
-fn holds_beside_a_vacant_seat() {
-    assert_holds(Succession::new(None, 1).checker().threads(4));
-}
-
-#[test]
-fn holds_with_stopped_clocks_up_to_three_claims() {
+fn holds_though_every_grant_may_be_forgotten() {
     for absent in [1, 2] {
-        assert_holds(Succession { has_clocks: false, ..Succession::new(None, absent) }.checker().threads(4));
+        assert_holds(Succession::new(None, absent).checker().threads(4));
     }
 }
 
-/// Member 0 restarts twice beside a vacant seat, and forgets its first claim, which the old machine remembers.
+#[test]
+fn holds_where_grants_are_saved() {
+    assert_holds(Succession { failing: &[], ..Succession::new(None, 1) }.checker().threads(4));
+}
+
+/// Member 0 restarts twice beside a vacant seat, and the old machine remembers its first claim.
 /// The search needs a fourth claim and minutes to find this history.
-fn assert_a_forgotten_claim_hides_no_fork(has_clocks: bool) {
+fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>) {
     use Step::*;
-    let model = Succession { max_restarts: 2, max_claims: 4, has_clocks, ..Succession::new(None, 1) };
+    let model = Succession { max_restarts: 2, max_claims: 4, ..Succession::new(without, 1) };
     let recover = |process, machine, has_one_peer, calls| vec![Recover { process, machine, has_one_peer }; calls];
     let history = [
         vec![Reseat { machine: 2 }],
@@ -431,15 +456,14 @@ fn assert_a_forgotten_claim_hides_no_fork(has_clocks: bool) {
 }
 
 #[test]
-fn a_forgotten_claim_hides_no_fork() {
-    assert_a_forgotten_claim_hides_no_fork(true);
+fn two_restarts_beside_a_vacant_seat_hide_no_fork() {
+    assert_two_restarts_hide_no_fork(None);
 }
 
-/// This bug is open: see `docs/open-bugs.md`.
 #[test]
 #[should_panic(expected = "a fork is hidden")]
-fn nor_does_it_with_stopped_clocks() {
-    assert_a_forgotten_claim_hides_no_fork(false);
+fn a_claim_that_its_own_member_forgets_hides_a_fork() {
+    assert_two_restarts_hide_no_fork(Some(Safeguard::ClaimsAreSaved));
 }
 
 #[test]
@@ -458,7 +482,6 @@ fn a_member_that_has_missed_the_claim_of_the_one_peer_in_reach_stays_out() {
 }
 
 #[test]
-fn with_stopped_clocks_a_dead_process_ousts_a_living_one() {
-    let model = Succession { has_clocks: false, ..Succession::new(Some(Safeguard::LateFencesTellNothing), 1) };
-    assert_breaks(model, DEAD_OUST_NOBODY);
+fn a_dead_process_ousts_a_living_one() {
+    assert_breaks(Succession::new(Some(Safeguard::LateFencesTellNothing), 1), DEAD_OUST_NOBODY);
 }
