@@ -1,5 +1,7 @@
 //! The nodes, each on a machine of its own, and what can be done to them.
 
+mod successor;
+
 use crate::Shape;
 use crate::coverage::{self, Landmark};
 use crate::timeline::{Timeline, Trouble};
@@ -14,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use successor::Successor;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -105,6 +108,7 @@ struct State {
     last_install: Option<Duration>,
     /// How often each node has changed its address.
     relocations: BTreeMap<usize, u16>,
+    successor: Option<Successor>,
 }
 
 #[derive(Clone)]
@@ -150,8 +154,12 @@ impl Cluster {
     }
 
     fn boot(&self, node: usize) {
+        let process = self.boot_on(self.machines[node].clone(), node);
+        self.state.lock().processes.insert(node, process);
+    }
+
+    fn boot_on(&self, machine: Machine, node: usize) -> Process {
         let members = &self.shape.members;
-        let machine = self.machines[node].clone();
         let wrong_seeds = self.conditions_of(node).into_iter().find_map(|condition| match condition {
             Condition::Seeds(seeds) => Some(seeds),
             _ => None,
@@ -175,18 +183,18 @@ impl Cluster {
         let host = host.with_memory(self.shape.memory.unwrap_or(Host::USUAL_MEMORY));
         let has_own_cores = host.random().is_multiple_of(2) || self.shape.has_own_cores;
         let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default(), seeds: self.seeds() };
-        self.state.lock().processes.insert(node, process.clone());
-        let host = process.host.clone();
+        let Process { host, node, .. } = process.clone();
         let start = async move {
-            match Node::start(&process.host, config).await {
-                Ok(started) => drop(process.node.set(started)),
+            match Node::start(&host, config).await {
+                Ok(started) => drop(node.set(started)),
                 Err(error) => {
                     tracing::warn!("the process exits: {error}");
                     machine.kill();
                 }
             }
         };
-        host.spawn(start).detach();
+        process.host.spawn(start).detach();
+        process
     }
 
     fn address_of(&self, node: usize) -> String {
@@ -398,13 +406,15 @@ impl Cluster {
         cuts.retain(|(from, to)| from != to);
         self.world.heal();
         cuts.iter().for_each(|&(from, to)| self.world.cut(self.machines[from].name(), self.machines[to].name()));
+        let successor = self.enforce_successor();
         for [asker, named, reached] in misdirections.into_iter().map(|it| it.map(|node| self.machines[node].name())) {
             self.world.misdirect(asker, named, reached);
         }
         for node in self.shape.gateways() {
             for (from, to) in self.shape.coordinators().into_iter().flat_map(|member| [(node, member), (member, node)])
             {
-                self.timeline().set(Trouble::Unheard(to), from, cuts.contains(&(from, to)), self.world.elapsed());
+                let is_cut = cuts.contains(&(from, to)) && !successor.as_ref().is_some_and(|it| it.links(from, to));
+                self.timeline().set(Trouble::Unheard(to), from, is_cut, self.world.elapsed());
             }
         }
     }
@@ -427,6 +437,11 @@ impl Cluster {
     /// Has a node's wall clock jump, to be this far ahead of the true time.
     pub fn set_wall_clock_lead(&self, node: usize, lead: Duration) {
         self.machines[node].set_wall_clock_lead(lead);
+    }
+
+    /// Has a node's wall clock jump to a time, and then move by `rate` seconds a second. The node still counts as well.
+    pub fn set_wall_clock(&self, node: usize, time: Duration, rate: i64) {
+        self.machines[node].set_wall_clock(time, rate);
     }
 
     /// A node's machine, in order to kill it, cut its power or set it up to crash. The node counts as out of action.

@@ -7,6 +7,8 @@
 //! In a third of the seeds, addresses and seeds are also mixed up between those faults. The time that this takes is added to
 //! the run, so there are no fewer of the others.
 
+mod replacement;
+
 use crate::dice::Dice;
 use crate::operator::change_something;
 use crate::workload::Workload;
@@ -127,14 +129,26 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
             }
         }
     };
+    // Other faults mostly keep a seat from being vacated.
+    let replaces_alone = lanes == 1 || cluster.shape.replaces && dice.one_in(2);
     // Otherwise no fault would find the cluster recovered.
-    let relocate = async |is_alone: bool| {
+    let rearrange = async |is_alone: bool| {
         if cluster.shape.relocates && is_alone == (lanes == 1) {
             nemesis.relocate_beside_a_vacancy().await;
         }
+        if cluster.shape.replaces && is_alone == replaces_alone {
+            nemesis.replace_a_living_node().await;
+        }
     };
-    relocate(true).await;
-    join(join_all((0..lanes).map(lane)), relocate(false)).await;
+    let all = async {
+        rearrange(true).await;
+        join(join_all((0..lanes).map(lane)), rearrange(false)).await;
+    };
+    tokio::select! {
+        biased;
+        () = all => {}
+        never = replacement::meddle_with_clocks(cluster, dice), if cluster.shape.replaces => match never {},
+    }
 }
 
 impl Nemesis<'_> {

@@ -86,6 +86,8 @@ pub const FIRST_REPARTITIONING_SEED: u64 = 3_000_000_000;
 pub const FIRST_RELOCATING_SEED: u64 = 4_000_000_000;
 /// From this one on, documents of very uneven size come and go on disks that stay tight.
 pub const FIRST_TIGHT_SEED: u64 = 5_000_000_000;
+/// From this one on, a node that has been replaced still runs, members' disks fill, and wall clocks jump and run backwards.
+pub const FIRST_REPLACING_SEED: u64 = 6_000_000_000;
 
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
@@ -95,7 +97,10 @@ pub fn run_seed(seed: u64, log: bool) -> Report {
         FIRST_REGROUPING_SEED..FIRST_REPARTITIONING_SEED => Shape::draw_regrouping,
         FIRST_REPARTITIONING_SEED..FIRST_RELOCATING_SEED => Shape::draw_repartitioning,
         FIRST_RELOCATING_SEED..FIRST_TIGHT_SEED => Shape::draw_relocating,
-        FIRST_TIGHT_SEED.. => return Simulation::play(seed, log, Shape::draw_for_tight_disks, tight_disks::play),
+        FIRST_TIGHT_SEED..FIRST_REPLACING_SEED => {
+            return Simulation::play(seed, log, Shape::draw_for_tight_disks, tight_disks::play);
+        }
+        FIRST_REPLACING_SEED.. => Shape::draw_replacing,
     };
     Simulation::play(seed, log, draw, Simulation::random_script)
 }

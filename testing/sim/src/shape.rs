@@ -27,6 +27,8 @@ pub struct Shape {
     pub(crate) has_scripts: bool,
     /// Whether members change their addresses while a seat is vacant.
     pub(crate) relocates: bool,
+    /// Whether a node is replaced while it still runs, and wall clocks go wrong.
+    pub(crate) replaces: bool,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -65,6 +67,7 @@ impl Shape {
             has_varied_titles: false,
             has_scripts: false,
             relocates: false,
+            replaces: false,
         }
     }
 
@@ -125,6 +128,10 @@ impl Shape {
 
     pub(crate) fn draw_relocating(dice: &Dice) -> Shape {
         Shape { relocates: true, ..if dice.one_in(4) { Shape::draw_changing(dice) } else { Shape::draw(dice) } }
+    }
+
+    pub(crate) fn draw_replacing(dice: &Dice) -> Shape {
+        Shape { replaces: true, ..Shape::draw(dice) }
     }
 
     pub(crate) fn draw_for_tight_disks(dice: &Dice) -> Shape {

@@ -1,6 +1,8 @@
 //! Random runs, and a long one.
 
-use epochal_sim::{FIRST_RELOCATING_SEED, FIRST_TIGHT_SEED, Landmark, Shape, Simulation, run_seed, sweep};
+use epochal_sim::{
+    FIRST_RELOCATING_SEED, FIRST_REPLACING_SEED, FIRST_TIGHT_SEED, Landmark, Shape, Simulation, run_seed, sweep,
+};
 use std::time::Duration;
 
 /// Each takes about a second of one core.
@@ -32,6 +34,11 @@ fn the_cluster_goes_on_after_members_have_moved_beside_a_vacant_seat() {
 #[test]
 fn the_cluster_goes_on_with_documents_of_very_uneven_size_on_tight_disks() {
     assert_holds(FIRST_TIGHT_SEED..FIRST_TIGHT_SEED + 6);
+}
+
+#[test]
+fn a_replaced_machine_that_still_runs_breaks_no_promise_whatever_the_clocks_say() {
+    assert_holds(FIRST_REPLACING_SEED..FIRST_REPLACING_SEED + 6);
 }
 
 #[test]

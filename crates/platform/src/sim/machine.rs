@@ -34,8 +34,22 @@ pub(super) struct Hardware {
     pub bad_bit: Mutex<BadBit>,
     pub fail_point: Mutex<Option<FailPoint>>,
     pub computing_time: Mutex<Duration>,
-    pub wall_clock_lead: Mutex<Duration>,
+    pub wall_clock: Mutex<WallClock>,
     pub jobs_behind_reads: Mutex<usize>,
+}
+
+/// Shows a time since 1970, and never one before.
+pub(super) struct WallClock {
+    set_at: Duration,
+    set_to: Duration,
+    rate: i64,
+}
+
+impl WallClock {
+    pub fn read_at(&self, now: Duration) -> Duration {
+        let moved = (now - self.set_at) * self.rate.unsigned_abs() as u32;
+        if self.rate < 0 { self.set_to.saturating_sub(moved) } else { self.set_to + moved }
+    }
 }
 
 /// A bit that is flipped in the next buffers that are [exposed](Host::expose).
@@ -84,7 +98,7 @@ impl Machine {
                 bad_bit: Mutex::default(),
                 fail_point: Mutex::default(),
                 computing_time: Mutex::default(),
-                wall_clock_lead: Mutex::default(),
+                wall_clock: Mutex::new(WallClock { set_at: Duration::ZERO, set_to: Duration::ZERO, rate: 1 }),
                 jobs_behind_reads: Mutex::default(),
             }),
             process: Arc::default(),
@@ -178,7 +192,12 @@ impl Machine {
 
     /// Has its wall clock jump, to be this far ahead of the true time.
     pub fn set_wall_clock_lead(&self, lead: Duration) {
-        *self.hardware.wall_clock_lead.lock() = lead;
+        self.set_wall_clock(self.hardware.fate.elapsed() + lead, 1);
+    }
+
+    /// Has its wall clock jump to a time, and from there move by `rate` seconds a second. It may stand still, or run backwards.
+    pub fn set_wall_clock(&self, time: Duration, rate: i64) {
+        *self.hardware.wall_clock.lock() = WallClock { set_at: self.hardware.fate.elapsed(), set_to: time, rate };
     }
 
     /// Kills the process and empties the disk.

@@ -207,7 +207,7 @@ impl Process for SimProcess {
     }
 
     fn wall_clock(&self) -> Duration {
-        self.hardware.fate.elapsed() + *self.hardware.wall_clock_lead.lock()
+        self.hardware.wall_clock.lock().read_at(self.hardware.fate.elapsed())
     }
 
     fn random(&self) -> u64 {
