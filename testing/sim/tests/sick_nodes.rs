@@ -200,6 +200,33 @@ fn a_renewal_that_the_members_hold_outlasts_a_power_cut() {
 }
 
 #[test]
+fn a_renewal_that_the_members_hold_outlasts_a_start_at_which_their_syncs_fail() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let mut client = simulation.client();
+        let pin = client.open_pin(GATEWAYS[0], 60 * SECOND).await.unwrap();
+        sleep(40 * SECOND).await;
+        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let down = cluster.impose(&[leader], &[Down]);
+        client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+
+        cluster.shape.nodes().for_each(|node| cluster.strike(node).power_cut());
+        let slow = cluster.impose(&MEMBERS, &[SlowDisk(SECOND)]);
+        cluster.lift(down);
+        // A process that cannot read its identity exits. The renewals are read next.
+        let fail_once_started = async |member| {
+            while cluster.state_of(member) == NodeState::Unreachable {
+                sleep(SECOND / 100).await;
+            }
+            cluster.hold(&[member], &[Condition::SyncsFailing], 3 * SECOND).await;
+        };
+        join_all(MEMBERS.map(fail_once_started)).await;
+        cluster.lift(slow);
+        sleep(50 * SECOND).await;
+        client.read_pinned(GATEWAYS[1], pin).await.unwrap();
+    });
+}
+
+#[test]
 fn a_silent_member_is_not_looked_for_at_an_old_seed_that_another_may_have() {
     for shape in [Shape::new(["g c dt"; 3]), Shape::new(["g c dt"; 3]).of_previous_build()] {
         Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {

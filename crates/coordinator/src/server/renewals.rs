@@ -11,7 +11,7 @@ use super::Coordinator;
 use crate::messages::{Answer, ConfirmExpiry, HoldRenewal, LeaderReply, LeaderRequest, Operation};
 use crate::tuning::client::CALM_RETRY;
 use crate::{Pin, majority};
-use epochal_platform::Dir;
+use epochal_platform::{Dir, is_damage};
 use futures::future::{join_all, join3, ready};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -111,20 +111,29 @@ impl Coordinator {
     }
 
     pub(super) async fn keep_renewals(self: Arc<Self>) {
-        let dir = self.host.dir();
-        match self.host.blocking(move || dir.load::<HeldRenewals>(FILE)).await {
-            Ok(held) => {
-                for (pin, (keep_alive, _)) in held.unwrap_or_default().0 {
-                    self.renewals.hold(pin, keep_alive);
-                }
-            }
-            // As with any disk that has lost state, another member has them too.
-            Err(error) => tracing::warn!(%error, "the renewals of pins that this member held are lost"),
+        for (pin, (keep_alive, _)) in self.load_renewals().await.0 {
+            self.renewals.hold(pin, keep_alive);
         }
         self.renewals.changed.notify_one();
         // Only now does it know all that it holds.
         self.rpc.serve_with(&self, Self::confirm_expiry);
         join3(self.save_renewals(), self.pass_renewals_on(), self.expire_overdue_pins()).await;
+    }
+
+    async fn load_renewals(&self) -> HeldRenewals {
+        loop {
+            let dir = self.host.dir();
+            match self.host.blocking(move || dir.load(FILE)).await {
+                Ok(held) => return held.unwrap_or_default(),
+                // As with any disk that has lost state, another member has them too.
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "the renewals of pins that this member held are lost");
+                    return HeldRenewals::default();
+                }
+                Err(error) => tracing::warn!(%error, "cannot read the renewals of pins that this member holds"),
+            }
+            sleep(TIMEOUT).await;
+        }
     }
 
     async fn expire_overdue_pins(&self) {
