@@ -597,7 +597,9 @@ One file for each bug, as above.
 - [Two builds gave two answers at one epoch](v9-two-builds-gave-two-answers-at-one-epoch.md)
 - [Two changes had no upgrade step](v9-two-changes-had-no-upgrade-step.md)
 - [A restore stood still beside small writes](v8-a-restore-stood-still-beside-small-writes.md)
-- [A gateway refuses reads for a moment after an outage (open)](v9-a-gateway-refuses-reads-just-after-an-outage.md)
+- [A gateway refused reads for a moment after an outage](v9-a-gateway-refuses-reads-just-after-an-outage.md)
+- [A gateway never heard where a member had moved](v10-a-gateway-never-heard-where-a-member-had-moved.md)
+- [The simulation forgot a second order to remove a node](v10-the-simulation-forgot-a-second-order.md)
 - [A clock that goes back can hide a fork of tenures](v9-a-clock-that-goes-back-hides-a-fork.md)
 - [What tenures and moving back broke](v9-what-tenures-broke.md)
 - [A restore renamed by other rules than Java's](v10-a-restore-renamed-by-other-rules.md)

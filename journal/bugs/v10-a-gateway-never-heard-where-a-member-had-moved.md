@@ -12,6 +12,6 @@ The round then waited for b1, which was frozen, and for c1 at its old address, a
 
 ## The fix
 
-A round that has lasted for its longest patience, 200 ms, asks all three members again. The requests that wait for an epoch do not, since there may be thousands, and the round's roster serves them too.
+A round that has lasted for its longest delay before a hedge, 200 ms, asks all three members again. The requests that wait for an epoch do not, since there may be thousands, and the round's roster serves them too.
 
 The test is `gateways_find_a_member_that_moves_while_a_zone_is_lost`. Its third seed fails on `b6cd905b`.

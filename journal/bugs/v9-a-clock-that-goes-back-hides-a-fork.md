@@ -1,6 +1,8 @@
 # A clock that goes back can hide a fork of tenures
 
-This is open. The model of [tenures](../repair/one-process-for-a-seat.md) found it, and it has not been shown on real processes.
+> Version 9 left this open. It was then shown on real processes, and [is cured](../repair/syncing-claims.md).
+
+The model of [tenures](../repair/one-process-for-a-seat.md) found it, and it had not been shown on real processes.
 
 It takes all of these. One seat is vacant. Another has been given to a new machine under the old one's address, the old one still runs, and calls reach now one and now the other.
 The third member restarts twice, and its wall clock is no further on at the second start than at the first.

@@ -1,5 +1,7 @@
 # One process for a seat of the coordinator
 
+> The wall clock that is chosen here let a cluster split. [syncing-claims.md](syncing-claims.md) replaces it.
+
 ## The problem
 
 Two machines can have one member's name and address, and each peer may reach either. [The first fix](../bugs/v8-r6-a-replaced-member-answered-stale.md) told them apart in two ways:

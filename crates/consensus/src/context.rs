@@ -9,6 +9,7 @@ use epochal_platform::rpc::{Address, Peer, Rpc};
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
+use crate::claims::TenureFile;
 use crate::seating::Seating;
 use crate::tenure::{Holders, Tenures};
 
@@ -91,6 +92,7 @@ pub struct Context {
     pub is_admitted: watch::Sender<bool>,
     pub has_absent_returned: AtomicBool,
     pub holders: watch::Sender<Holders>,
+    pub tenure_file: TenureFile,
 }
 
 impl Context {

@@ -1,8 +1,9 @@
 //! Keeps an [`Image`] on disk, without ever making the replica wait.
 //!
 //! ```text
-//! coordinator/image   an image, and the number of the first record that it does not include; replaced atomically
-//! coordinator/log/    numbered records, each a change to the image: a new ballot, or entries from some index on
+//! coordinator/image    an image, and the number of the first record that it does not include; replaced atomically
+//! coordinator/log/     numbered records, each a change to the image: a new ballot, or entries from some index on
+//! coordinator/tenures  who holds the seats, which `claims` keeps
 //! ```
 //!
 //! Records are only appended: entries that a new leader overwrites are superseded by a later record. Whatever replaces
@@ -23,8 +24,9 @@ use crate::image::{Ballot, Entry, Image, encode};
 pub const DIR: &str = "coordinator";
 pub const LOG_DIR: &str = "log";
 pub const IMAGE_FILE: &str = "image";
+pub const TENURES_FILE: &str = "tenures";
 const LOG_FILE_BYTES: u64 = 1 << 20;
-const VERIFY_IMAGE_EVERY: Duration = Duration::from_secs(10);
+pub const VERIFY_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
@@ -105,12 +107,12 @@ impl Disk {
         .await
     }
 
-    /// Removes the files, and opens what is then an empty disk.
+    /// Removes the image and the log, and opens what is then an empty disk.
     pub async fn open_cleared(host: &Host) -> io::Result<Self> {
         let root = host.dir();
         host.blocking(move || {
             let dir = root.subdir(DIR)?;
-            dir.clear()?;
+            dir.clear_except(&[TENURES_FILE.into()].into())?;
             dir.subdir(LOG_DIR)?.clear()
         })
         .await?;
@@ -139,7 +141,7 @@ impl Disk {
 
     async fn scrub_image(&self) -> io::Error {
         loop {
-            sleep(VERIFY_IMAGE_EVERY).await;
+            sleep(VERIFY_EVERY).await;
             let dir = self.dir.clone();
             if let Err(error) = self.host.background(move || dir.verify_saved(IMAGE_FILE)).await {
                 return error;

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::context::{Context, Standing};
 use crate::image::Image;
 use crate::machine::{ProposeError, StateMachine};
+use crate::tenure::Holders;
 use crate::tuning::KNOCK_PATIENCE;
 use crate::wire::{Envelope, Fence, Knock, Report, Survey};
 
@@ -46,12 +47,22 @@ impl<S: StateMachine> Inbox<S> {
                 context.holders.send_modify(|holders| holders.grant(context.config.me, fence.tenures.0));
                 let _ = fences.send(Event::Fence(fence, reply));
             }
-            async { done.await.ok() }
+            async move {
+                done.await.ok()?;
+                context.synced_holders().await;
+                Some(())
+            }
         });
         rpc.serve_with(context, move |context, survey: Survey| {
             let (reply, report) = oneshot::channel();
+            // No recovery ends on such an answer, and a knock has no time for a sync.
+            let is_brief = survey.last == Survey::BRIEF.last;
             let _ = surveys.send(Event::Survey(survey, reply));
-            async move { Some(with_holders(&context, report.await.ok()?)) }
+            async move {
+                let report = report.await.ok()?;
+                let holders = if is_brief { context.holders() } else { context.synced_holders().await };
+                Some(with_holders(&context, holders, report))
+            }
         });
         rpc.serve_with(context, async |context, Knock { from }| {
             let call = context.rpc.call(context.config.peers.get(from)?, &Survey::BRIEF);
@@ -87,11 +98,11 @@ impl<S: StateMachine> Inbox<S> {
     }
 }
 
-fn with_holders(context: &Context, report: Report) -> Report {
+fn with_holders(context: &Context, holders: Holders, report: Report) -> Report {
     if !context.has_tenures() {
         return report;
     }
     let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
     let (takes_back, lost_peer) = (Since(context.takes_back()), Since(context.lost_peer()));
-    Report { holders: Since(Some(context.holders())), takes_part: Since(takes_part), takes_back, lost_peer, ..report }
+    Report { holders: Since(Some(holders)), takes_part: Since(takes_part), takes_back, lost_peer, ..report }
 }

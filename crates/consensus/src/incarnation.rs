@@ -46,6 +46,7 @@ async fn live<S: StateMachine>(
     }
 
     let open = async {
+        context.read_tenures().await?;
         match Disk::open(&context.host).await {
             // A lone replica's damaged files are the only copy there is.
             Err(error) if epochal_platform::is_damage(&error) && !context.is_alone() => {

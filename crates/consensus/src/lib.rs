@@ -16,6 +16,7 @@
 //! looks inside commands nor forwards them to the leader.
 
 mod applier;
+mod claims;
 mod context;
 mod disk;
 mod image;
@@ -82,6 +83,7 @@ impl<S: StateMachine> Consensus<S> {
             is_admitted: Default::default(),
             has_absent_returned: Default::default(),
             holders: Default::default(),
+            tenure_file: Default::default(),
         });
         let (events, inbox) = Inbox::serve(&context);
         let holders = context.holders.subscribe();
@@ -90,6 +92,8 @@ impl<S: StateMachine> Consensus<S> {
         let is_disk_stalled = context.is_disk_stalled.clone();
         let must_step_down = context.must_step_down.clone();
         let is_admitted = context.is_admitted.clone();
+        let scrubbed = context.clone();
+        host.spawn(async move { match scrubbed.scrub_tenures().await {} }).detach();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
         Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, is_admitted }
     }

@@ -36,7 +36,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
-use crate::context::{Context, Obstacle};
+use crate::context::{Context, Obstacle, Standing};
 use crate::image::{Ballot, Image};
 use crate::machine::StateMachine;
 use crate::seating::Seating;
@@ -160,7 +160,7 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
             }
             let (_, reports) = ask(context, own, successors, absent, &Survey::BRIEF).await;
             learn(&reports);
-            let is_numbered = reports.values().any(|it| it.holders.0.is_some()) || context.has_tenures();
+            let is_numbered = context.has_tenures();
             if is_numbered
                 && let (_, answers) = ask(context, own, successors, absent, &Knock { from: me }).await
                 && let Some((peer, _)) = answers.into_iter().find(|&(_, is_taken)| is_taken)
@@ -170,7 +170,10 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
                 continue;
             }
             let nonce = is_numbered.then(|| context.host.random() as u32);
-            context.holders.send_modify(|it| it.claim(me, nonce, context.host.wall_clock()));
+            if let Err(error) = context.claim(nonce).await {
+                context.publish(Standing::Failed(error.to_string()));
+                sleep(PAUSE_AFTER_SURVEY).await;
+            }
             continue;
         };
         let (fenced, _) = ask(context, own, successors, absent, &fence(known)).await;

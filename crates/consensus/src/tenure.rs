@@ -6,14 +6,15 @@
 //! A process that recovers puts a higher tenure of its own in the list, and takes part once its surveys show that in its peers'
 //! lists. So each list follows from an earlier one, and **of two lists the later wins,** whoever tells it.
 //!
-//! Lists can fork, since claims cross, and a peer forgets one that it had not saved. **Where they have forked, each seat on which they
+//! Lists can fork, since claims cross, and a peer whose disk fails forgets those that it has granted. **Where they have forked, each seat on which they
 //! differ goes to nobody,** and is claimed anew. So no list ever pairs two tenures whose holders recovered unaware of each other.
 //!
 //! A process that began before cluster version 9 has tenure zero. `testing/spec/src/succession.rs` is the model.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
+
+/// Claims are so far apart, since each fork raises a seat's number by one, and its member may forget having heard of that.
+const STRIDE: u64 = 1024;
 
 /// One process's hold on a seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +76,10 @@ impl Holders {
 
     /// Chooses a tenure, unless we have one. Without a `nonce` that is zero, which no peer takes once it knows of another.
     ///
-    /// The wall clock puts it above our seat's forgotten claims too. A list with one of those could pass for a later one, and hide a fork.
-    pub fn claim(&mut self, me: usize, nonce: Option<u32>, wall_clock: Duration) {
+    /// Nobody may hear of it before it is [synced](crate::claims). A list with a forgotten claim could pass for a later one, and hide a fork.
+    pub fn claim(&mut self, me: usize, nonce: Option<u32>) {
         if self.own.is_none() {
-            let number = self.known.0[me].number.saturating_add(1).max(wall_clock.as_millis() as u64);
+            let number = (self.known.0[me].number | (STRIDE - 1)).saturating_add(1);
             let tenure = nonce.map(|nonce| Tenure { number, nonce: nonce << 1 });
             self.known.0[me] = tenure.unwrap_or(self.known.0[me]);
             self.own = Some(tenure.unwrap_or_default()).filter(|&own| own == self.known.0[me]);
@@ -92,7 +93,7 @@ mod tests {
 
     fn claimant(seat: usize, nonce: u32, peer: &Holders) -> Holders {
         let mut holders = Holders { known: peer.known, own: None };
-        holders.claim(seat, Some(nonce), Duration::ZERO);
+        holders.claim(seat, Some(nonce));
         holders
     }
 

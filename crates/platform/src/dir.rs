@@ -24,7 +24,11 @@ fn naming<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T>
 
 /// The value in a file that [`Dir::save`] wrote, for a process that does not hold its directory.
 pub fn decode_saved<T: DeserializeOwned>(file: &[u8]) -> io::Result<T> {
-    let value = epochal_compat::decode(SAVED.open(file)?);
+    decode_value(SAVED.open(file)?)
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    let value = epochal_compat::decode(bytes);
     value.map_err(|error| io::Error::new(error.kind(), format!("the value cannot be decoded: {error}")))
 }
 

@@ -16,6 +16,7 @@ mod disk_claims;
 mod envelope;
 mod host;
 pub mod huge_pages;
+mod in_place;
 mod long_work;
 pub mod paging;
 mod real;

@@ -114,6 +114,10 @@ pub(crate) trait File: Send + Sync {
         self.map()
     }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// The same for bytes that the file has already, which takes no room on the disk.
+    fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
     /// A hint that it will not be read soon, and so need not stay in memory.
     fn uncache(&self) {}
     fn truncate(&self, len: u64) -> io::Result<()>;

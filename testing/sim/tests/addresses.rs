@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const SECOND: Duration = Duration::from_secs(1);
+const DECADES: Duration = Duration::from_secs(1 << 30);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Three members, each at first on a machine that is named after its zone.
@@ -39,6 +40,8 @@ impl Members {
         };
         self.nodes[seat] = Arc::default();
         let (host, node) = (self.world.machine(self.machines[seat]).boot(), self.nodes[seat].clone());
+        // No story may rest on a wall clock, so they all run backwards.
+        self.world.machine(self.machines[seat]).set_wall_clock(DECADES - self.world.elapsed(), -1);
         let process = host.clone();
         let start = async move {
             let started = Node::start(&process, config).await.unwrap();
@@ -336,6 +339,49 @@ fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_wi
         members.gateway(0).create("shop").await.unwrap();
         assert_ne!(old.sees("shop").await, Ok(false));
     });
+}
+
+/// Beside a vacant seat, a1 restarts on a disk that takes nothing, and with a clock that is fast, and meets the replaced machine.
+#[test]
+fn what_a_member_tells_a_replaced_machine_from_a_full_disk_gives_that_no_majority_later() {
+    for (room, do_writes_fail) in [(Some(0), false), (None, true)] {
+        play(async |members| {
+            let (world, a) = (members.world.clone(), members.world.machine("a"));
+            let part = |sides: &[&[&str]]| {
+                world.heal();
+                for (place, side) in sides.iter().enumerate() {
+                    cut(&world, side, &sides[place + 1..].concat());
+                    side.iter().filter(|_| side.contains(&"new")).for_each(|asker| world.misdirect(asker, "c", "new"));
+                }
+            };
+            part(&[&["a", "c"], &["b", "new"]]);
+            sleep(40 * SECOND).await;
+            part(&[&["a", "new"], &["b"], &["c"]]);
+            members.machines[2] = "new";
+            members.start(2, false);
+            sleep(15 * SECOND).await;
+
+            part(&[&["a", "c"], &["b"], &["new"]]);
+            members.start(0, false);
+            a.set_wall_clock(2 * DECADES, 1);
+            a.set_disk_room(room);
+            a.set_disk_full(do_writes_fail);
+            sleep(15 * SECOND).await;
+            part(&[&["a", "new"], &["b"], &["c"]]);
+            members.start(0, false);
+            a.set_disk_room(None);
+            a.set_disk_full(false);
+            sleep(15 * SECOND).await;
+            part(&[&["a", "b", "new"], &["c"]]);
+            members.await_serving("once b1 is back").await;
+
+            part(&[&["a", "new"], &["b", "c"]]);
+            members.gateway(0).create("shop").await.unwrap();
+            sleep(15 * SECOND).await;
+            assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
+            assert_eq!(members.gateway(1).leader().await, None);
+        });
+    }
 }
 
 /// Replaces c1 under its own address, and then starts the old machine again, while the new one may be frozen.

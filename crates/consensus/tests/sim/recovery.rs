@@ -241,7 +241,8 @@ fn damaged_replicas_keep_their_files_until_the_peers_have_a_log_for_them() {
         cluster.machines.iter().for_each(Machine::kill);
         let sound = Vec::from_iter(cluster.machines.iter().map(Machine::copy_disk));
         for replica in 0..3 {
-            cluster.machines[replica].corrupt_disk().unwrap();
+            // The file of tenures has two copies, so one flip there damages nothing.
+            cluster.machines[replica].flip_bit(|path| !path.ends_with("tenures")).unwrap();
             cluster.start_with(replica, true).await;
         }
         let is_untouched = |replica: usize| {

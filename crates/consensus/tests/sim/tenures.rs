@@ -49,3 +49,47 @@ fn a_replica_of_a_lost_cluster_ousts_nobody_from_a_new_one_at_its_peers_addresse
         new.commit(3).await;
     });
 }
+
+#[test]
+fn a_replica_that_restarts_on_a_full_disk_claims_its_seat_for_a_peer_with_an_empty_one() {
+    check(3, async |cluster| {
+        let [_, full, empty] = cluster.line().await;
+        sleep(SECOND).await;
+        cluster.machines[full].set_disk_room(Some(0));
+        cluster.machines[empty].wipe();
+        cluster.start(full).await;
+        restart(&cluster, empty).await;
+        assert!(cluster.has_failed(full));
+        cluster.commit(3).await;
+    });
+}
+
+#[test]
+fn a_replica_recovers_beside_one_whose_disk_hangs() {
+    check(3, async |cluster| {
+        let [_, hung, restarted] = cluster.line().await;
+        cluster.machines[hung].set_disk_delay(3600 * SECOND);
+        restart(&cluster, restarted).await;
+        cluster.commit(3).await;
+    });
+}
+
+#[test]
+fn a_claim_waits_for_the_disks_of_both_peers() {
+    check(3, async |cluster| {
+        let [_, slow, restarted] = cluster.line().await;
+        // Each job takes half of this at least.
+        cluster.machines[slow].set_disk_delay(2 * SECOND);
+        cluster.start(restarted).await;
+        assert!(cluster.until("it has recovered", || cluster.takes_part(restarted)).await >= SECOND);
+    });
+}
+
+#[test]
+fn a_damaged_file_of_tenures_is_written_anew_while_its_replica_goes_on() {
+    check(3, async |cluster| {
+        cluster.machines[0].flip_bit(|path| path.ends_with("tenures")).unwrap();
+        cluster.holds(12 * SECOND, "it takes part", || cluster.takes_part(0)).await;
+        assert_eq!((cluster.machines[0].rotten_files(), cluster.host(0).damage_found()), (Vec::new(), 1));
+    });
+}

@@ -148,6 +148,19 @@ impl SimFile {
         self.disk.0.check_alive()?;
         Ok(self.inode.lock().share())
     }
+
+    fn write(&self, offset: u64, bytes: &[u8], room_needed: usize) -> io::Result<()> {
+        self.disk.begin(bytes)?;
+        let space = self.disk.check_space(room_needed);
+        let fitting = if space.is_ok() { bytes.len() } else { self.disk.0.hardware.fate.below(bytes.len().max(1)) };
+        let start = offset as usize;
+        let end = offset as usize + fitting;
+        let mut content = self.inode.lock();
+        let file = content.dirty_from(start);
+        file.resize(file.len().max(end), 0);
+        file[start..end].copy_from_slice(&bytes[..fitting]);
+        space
+    }
 }
 
 impl File for SimFile {
@@ -173,16 +186,11 @@ impl File for SimFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.disk.begin(bytes)?;
-        let space = self.disk.check_space(bytes.len());
-        let fitting = if space.is_ok() { bytes.len() } else { self.disk.0.hardware.fate.below(bytes.len().max(1)) };
-        let start = offset as usize;
-        let end = offset as usize + fitting;
-        let mut content = self.inode.lock();
-        let file = content.dirty_from(start);
-        file.resize(file.len().max(end), 0);
-        file[start..end].copy_from_slice(&bytes[..fitting]);
-        space
+        self.write(offset, bytes, bytes.len())
+    }
+
+    fn overwrite(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(offset, bytes, 0)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
