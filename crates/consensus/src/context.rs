@@ -88,6 +88,7 @@ pub struct Context {
     pub seating: watch::Sender<Seating>,
     pub is_disk_stalled: Arc<AtomicBool>,
     pub must_step_down: Arc<AtomicBool>,
+    pub may_found: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,
     pub has_absent_returned: AtomicBool,

@@ -64,6 +64,7 @@ pub struct Consensus<S: StateMachine> {
     holders: watch::Receiver<Holders>,
     is_disk_stalled: Arc<AtomicBool>,
     must_step_down: Arc<AtomicBool>,
+    may_found: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
 }
 
@@ -74,6 +75,7 @@ impl<S: StateMachine> Consensus<S> {
         let context = Arc::new(Context {
             host: host.clone(),
             rpc: rpc.clone(),
+            may_found: Arc::new(config.may_found.into()),
             config,
             standing: publisher,
             obstacle: Default::default(),
@@ -91,17 +93,24 @@ impl<S: StateMachine> Consensus<S> {
         let seating = context.seating.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
         let must_step_down = context.must_step_down.clone();
+        let may_found = context.may_found.clone();
         let is_admitted = context.is_admitted.clone();
         let scrubbed = context.clone();
         host.spawn(async move { match scrubbed.scrub_tenures().await {} }).detach();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, is_admitted }
+        Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, may_found, is_admitted }
     }
 
     /// Says that a command has been committed which gives this process its place. One that takes the place
     /// [from another machine](StateMachine::changes_hands) waits for that.
     pub fn admit(&self) {
         self.is_admitted.send_replace(true);
+        self.may_found.store(false, Relaxed);
+    }
+
+    /// Has the effect of [`Config::may_found`] from now on, until this process is [admitted](Self::admit).
+    pub fn found(&self) {
+        self.may_found.store(true, Relaxed);
     }
 
     /// Queues a command at once, in the order of the calls. Resolves when this replica has applied it.
@@ -177,6 +186,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             holders: self.holders.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
             must_step_down: self.must_step_down.clone(),
+            may_found: self.may_found.clone(),
             is_admitted: self.is_admitted.clone(),
         }
     }

@@ -28,6 +28,7 @@
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochal_compat::Since;
@@ -119,7 +120,7 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         }
         let highest_term = reports.values().map(|report| report.term).fold(0, u64::max);
         if highest_term == 0 {
-            if !config.may_found || is_damaged {
+            if !context.may_found.load(Relaxed) || is_damaged {
                 context.obstacle.send_replace(Some(Obstacle::NotFounded));
                 sleep(RETRY_PAUSE).await;
                 continue;

@@ -45,6 +45,8 @@ pub struct Client {
     /// The oldest version of the roster that is known to be [current](seats).
     current_from: AtomicU64,
     admittance: admittance::Admittance,
+    /// What its registration is to found, if there is no cluster yet.
+    founding: Mutex<Option<Founding>>,
     sealed: watch::Sender<Epoch>,
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
@@ -84,6 +86,7 @@ impl Client {
             roster: Default::default(),
             current_from: AtomicU64::new(u64::MAX),
             admittance: Default::default(),
+            founding: Mutex::default(),
             sealed: Default::default(),
             pause,
             following: Mutex::default(),
@@ -166,6 +169,11 @@ impl Client {
         self.pause.lock().is_hasty
     }
 
+    /// Has this node's registration found a cluster, if there is none by then.
+    pub fn found(&self, founding: Founding) {
+        self.founding.lock().get_or_insert(founding);
+    }
+
     /// Begins a new incarnation of this node, however long that takes, or gives the reason why it is not allowed one.
     /// It is `new` if its directory has not been in the cluster before, and `takes_back` if the operator means it to replace
     /// its own successor.
@@ -175,7 +183,6 @@ impl Client {
         seat: Option<usize>,
         new: bool,
         takes_back: bool,
-        founding: Option<Founding>,
         versions: Supported,
     ) -> Result<Joined, String> {
         self.process.lock().is_registered = false;
@@ -187,7 +194,7 @@ impl Client {
                 seat,
                 new,
                 replaces,
-                founding,
+                founding: *self.founding.lock(),
                 versions,
                 takes_back: Since(takes_back),
             });
@@ -211,6 +218,7 @@ impl Client {
                     self.trust_rosters_from(joined.roster);
                     self.learn_sealed(joined.sealed);
                     self.process.lock().is_registered = true;
+                    *self.founding.lock() = None;
                     self.admit();
                     return Ok(joined);
                 }

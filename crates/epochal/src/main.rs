@@ -1,6 +1,6 @@
 //! The `epochal` command: runs a node, or a whole cluster of them on this machine.
 //!
-//! Only [`node`] links to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
+//! Only [`node`] and `found` link to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
 //! clients: they start processes and speak HTTP, as an operator would.
 
 mod backup;
@@ -10,6 +10,7 @@ mod cluster;
 mod code_pages;
 mod demo;
 mod fill;
+mod found;
 mod import;
 mod local_path;
 mod memory;
@@ -48,6 +49,8 @@ enum Command {
     Serve(settings::Standalone),
     /// Run one node of a cluster
     Node(settings::Options),
+    /// Have running nodes with empty directories start a new cluster, unless they have one
+    Found(found::Options),
     /// Start, change and stop a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -102,6 +105,7 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(options) => demo::run(&options),
         Command::Serve(options) => node::run(options.settle()),
         Command::Node(options) => node::run(options.settle()?),
+        Command::Found(options) => found::run(options),
         Command::Cluster(command) => cluster::run(command),
         Command::Nodes(command) => nodes::run(command),
         Command::Secrets(options) => security::issue::run(&options),

@@ -83,7 +83,7 @@ impl Sets {
     /// The cheapest, for a cluster that is not meant to grow.
     pub const ONE: Sets = Sets { partitions: Some(NonZeroU16::MIN), groups: Some(NonZeroU16::MIN), after_epoch: None };
 
-    fn for_nodes(self, nodes: usize) -> Size {
+    pub fn for_nodes(self, nodes: usize) -> Size {
         Size { nodes, partitions: self.partitions, groups: self.groups, origin: Epoch(self.after_epoch.unwrap_or(0)) }
     }
 }

@@ -5,13 +5,16 @@
 //! incarnation ends when the disk fails, and the next begins a moment later, so a node recovers by itself once there is
 //! room. Before it comes to that, [`space`] has the cluster refuse writes.
 
+mod founding;
 mod leftovers;
 mod space;
+
+pub use founding::found;
 
 pub use leftovers::{Leftovers, check_directory};
 
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Client, Coordinator, Founding, Remains, Seat};
+use epochal_coordinator::{Client, Coordinator, Remains, Seat};
 use epochal_events::{Event, emit};
 use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
@@ -20,6 +23,7 @@ use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Stopped, distrust_replicas};
 use epochal_routes::Routes;
+use founding::Found;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -126,9 +130,6 @@ impl Node {
         if let Some(identity) = &identity {
             rpc.require_version(identity.version);
         }
-        // A directory that has been in a cluster founds no other, whatever the flags say.
-        let found = found.filter(|_| cluster.is_none());
-        let founding = found.map(|size| Founding { cluster: host.random().max(1), size, copies: seeds.len() });
 
         let client = Client::new(&rpc, &seeds);
         client.answer_as(token);
@@ -141,7 +142,7 @@ impl Node {
             let seat = Seat {
                 peers: client.members().to_vec(),
                 me,
-                may_found: found.is_some(),
+                may_found: false,
                 absent,
                 is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
                 takes_back: takes_back && identity.is_some(),
@@ -167,7 +168,14 @@ impl Node {
         });
         rpc.serve_with(&node, |node, ReadHealth| async move { node.health() });
         rpc.serve_before_joining::<ReadHealth>();
-        host.spawn(node.clone().run_incarnations(seat, founding, identity.is_some(), takes_back)).detach();
+        if seat.is_some() {
+            rpc.serve_with(&node, |node, Found(size)| async move { node.found(size) });
+            rpc.serve_before_joining::<Found>();
+        }
+        if let Some(size) = found {
+            node.found(size);
+        }
+        host.spawn(node.clone().run_incarnations(seat, identity.is_some(), takes_back)).detach();
         let client = node.client.clone();
         host.spawn(async move { client.find_members().await }).detach();
         if seat.is_some() {
@@ -214,22 +222,15 @@ impl Node {
     }
 
     /// Goes through one incarnation after another, until the node is refused or removed.
-    async fn run_incarnations(
-        self: Arc<Self>,
-        seat: Option<usize>,
-        founding: Option<Founding>,
-        mut has_identity: bool,
-        mut takes_back: bool,
-    ) {
+    async fn run_incarnations(self: Arc<Self>, seat: Option<usize>, mut has_identity: bool, mut takes_back: bool) {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
             let new = !has_identity;
-            let joined =
-                match self.client.register(&self.member, seat, new, takes_back, founding, self.host.versions()).await {
-                    Ok(joined) => joined,
-                    Err(reason) => break reason,
-                };
+            let joined = match self.client.register(&self.member, seat, new, takes_back, self.host.versions()).await {
+                Ok(joined) => joined,
+                Err(reason) => break reason,
+            };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             takes_back = false;

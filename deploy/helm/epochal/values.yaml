@@ -14,8 +14,8 @@ zones:
   c: ""
 zoneLabel: topology.kubernetes.io/zone
 
-# True for the first start only. Nodes with empty volumes then start a new cluster, which they must never do again.
-# That is why it is off. There is no gain to measure. See journal/operations/packaging.md.
+# Adds a Job, which runs once and has nodes with empty volumes start a new cluster. It is off, since a release that is installed
+# anew after its volumes were lost must not pass for the old one. There is no gain to measure. See journal/operations/founding-once.md.
 found: false
 # With `found`: the new cluster begins above this epoch, such as the one that `epochal salvage` has printed.
 afterEpoch: 0

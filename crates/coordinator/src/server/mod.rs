@@ -149,6 +149,11 @@ impl Coordinator {
         this
     }
 
+    /// Lets this member begin a log, if none of the members has one.
+    pub fn found(&self) {
+        self.consensus.found();
+    }
+
     /// How this member is doing.
     pub fn state(&self) -> NodeState {
         // The watermark can be learnt without the log, but until a member has the log no other may fail.

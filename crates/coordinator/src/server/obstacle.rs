@@ -62,9 +62,11 @@ impl Coordinator {
                 address(seat),
                 self.seeds[self.me]
             ),
-            Obstacle::NotFounded => "no member of the coordinator has any state. A new cluster takes --found; \
+            Obstacle::NotFounded => {
+                "no member of the coordinator has any state. A new cluster takes `epochal found` or --found; \
                                      otherwise put the disks back, or restore a backup into a new cluster"
-                .into(),
+                    .into()
+            }
             Obstacle::SoleSurvivor(seat) => {
                 let survivor = address(seat);
                 format!(

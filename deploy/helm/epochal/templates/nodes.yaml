@@ -51,25 +51,12 @@ spec:
       tolerations:
         {{- toYaml . | nindent 8 }}
       {{- end }}
-      {{- with $.Values.image.pullSecrets }}
-      imagePullSecrets:
-        {{- toYaml . | nindent 8 }}
-      {{- end }}
-      automountServiceAccountToken: false
-      enableServiceLinks: false
+      {{- include "epochal.podSettings" $ | nindent 6 }}
       # There is no orderly shutdown to wait for: whatever a node has promised is on its disk.
       terminationGracePeriodSeconds: 5
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        runAsGroup: 65532
-        fsGroup: 65532
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile:
-          type: RuntimeDefault
       containers:
         - name: epochal
-          image: {{ required "set image.repository" $.Values.image.repository }}:{{ $.Values.image.tag | default $.Chart.AppVersion }}
+          {{- include "epochal.containerSettings" $ | nindent 10 }}
           env:
             - name: POD
               valueFrom:
@@ -134,11 +121,6 @@ spec:
             failureThreshold: 2
           resources:
             {{- toYaml $pool.resources | nindent 12 }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities:
-              drop: [ALL]
           volumeMounts:
             - {name: data, mountPath: /data}
             {{- if $.Values.security.secretName }}

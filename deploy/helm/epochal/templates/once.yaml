@@ -9,12 +9,6 @@ metadata:
 data:
   {{- range $zone, $_ := .Values.zones }}
   {{- $flags := list }}
-  {{- if $.Values.found }}
-  {{- $flags = append $flags (printf "--found=%s" (include "epochal.nodeCount" $)) }}
-  {{- end }}
-  {{- if and $.Values.found (int64 $.Values.afterEpoch) }}
-  {{- $flags = append $flags (printf "--after-epoch=%d" (int64 $.Values.afterEpoch)) }}
-  {{- end }}
   {{- if and $.Values.withoutSeed (ne $.Values.withoutSeed $zone) }}
   {{- $flags = append $flags (printf "--without-seed=%s-seed-%s-0.%s:9300" $.Release.Name $.Values.withoutSeed (include "epochal.domain" $)) }}
   {{- end }}

@@ -1,0 +1,1 @@
+../shared/founded_once.py
