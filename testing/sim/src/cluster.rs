@@ -106,6 +106,8 @@ struct State {
     /// The builds that have been installed since the founding.
     builds: BTreeMap<usize, Supported>,
     last_install: Option<Duration>,
+    /// Misdirections between this cluster's machines and others: who asks, for which, and which is reached.
+    wiring: Vec<[String; 3]>,
     /// How often each node has changed its address.
     relocations: BTreeMap<usize, u16>,
     successor: Option<Successor>,
@@ -356,6 +358,11 @@ impl Cluster {
         self.lift(imposed);
     }
 
+    pub(crate) fn set_wiring(&self, wiring: Vec<[String; 3]>) {
+        self.state.lock().wiring = wiring;
+        self.enforce();
+    }
+
     /// Makes the machines and the network match the conditions in force.
     fn enforce(&self) {
         let mut cuts = BTreeSet::new();
@@ -407,6 +414,7 @@ impl Cluster {
         self.world.heal();
         cuts.iter().for_each(|&(from, to)| self.world.cut(self.machines[from].name(), self.machines[to].name()));
         let successor = self.enforce_successor();
+        self.state.lock().wiring.iter().for_each(|[asker, named, reached]| self.world.misdirect(asker, named, reached));
         for [asker, named, reached] in misdirections.into_iter().map(|it| it.map(|node| self.machines[node].name())) {
             self.world.misdirect(asker, named, reached);
         }

@@ -260,7 +260,7 @@ impl Observer {
         match event {
             Event::VersionSet(version) => self.note_version(ClusterVersion(version)),
             Event::Sealed { epoch, time } if !is_on_a_neighbour() => self.note_seal(Epoch(epoch), LogTime(time)),
-            Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX => {
+            Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX && !is_on_a_neighbour() => {
                 self.reissues.lock().insert(Reissue { epoch: Epoch(epoch), seq, id: id.into() });
             }
             Event::StepOverdue { asker, replica } => self.overdue_steps.lock().push([asker.into(), replica.into()]),

@@ -139,6 +139,9 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
         if cluster.shape.replaces && is_alone == replaces_alone {
             nemesis.replace_a_living_node().await;
         }
+        if cluster.shape.is_copied && is_alone == (lanes == 1) {
+            crate::copies::run_a_copy(simulation, workload).await;
+        }
     };
     let all = async {
         rearrange(true).await;

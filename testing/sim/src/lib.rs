@@ -18,6 +18,7 @@
 mod check;
 mod client;
 mod cluster;
+mod copies;
 mod coverage;
 mod dice;
 mod expired_keys;
@@ -88,6 +89,8 @@ pub const FIRST_RELOCATING_SEED: u64 = 4_000_000_000;
 pub const FIRST_TIGHT_SEED: u64 = 5_000_000_000;
 /// From this one on, a node that has been replaced still runs, members' disks fill, and wall clocks jump and run backwards.
 pub const FIRST_REPLACING_SEED: u64 = 6_000_000_000;
+/// From this one on, the cluster's disks are copied, and the copy runs beside it.
+pub const FIRST_COPYING_SEED: u64 = 7_000_000_000;
 
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
@@ -100,7 +103,8 @@ pub fn run_seed(seed: u64, log: bool) -> Report {
         FIRST_TIGHT_SEED..FIRST_REPLACING_SEED => {
             return Simulation::play(seed, log, Shape::draw_for_tight_disks, tight_disks::play);
         }
-        FIRST_REPLACING_SEED.. => Shape::draw_replacing,
+        FIRST_REPLACING_SEED..FIRST_COPYING_SEED => Shape::draw_replacing,
+        FIRST_COPYING_SEED.. => Shape::draw_copied,
     };
     Simulation::play(seed, log, draw, Simulation::random_script)
 }

@@ -25,6 +25,8 @@ pub struct Shape {
     pub(crate) memory: Option<usize>,
     pub(crate) has_varied_titles: bool,
     pub(crate) has_scripts: bool,
+    /// Whether a copy of its disks is started beside it.
+    pub(crate) is_copied: bool,
     /// Whether members change their addresses while a seat is vacant.
     pub(crate) relocates: bool,
     /// Whether a node is replaced while it still runs, and wall clocks go wrong.
@@ -66,6 +68,7 @@ impl Shape {
             memory: None,
             has_varied_titles: false,
             has_scripts: false,
+            is_copied: false,
             relocates: false,
             replaces: false,
         }
@@ -137,6 +140,10 @@ impl Shape {
     pub(crate) fn draw_for_tight_disks(dice: &Dice) -> Shape {
         let shape = Shape::draw(dice);
         if dice.one_in(3) { shape.with_ordered_groups().with_ordered_partitions() } else { shape }
+    }
+
+    pub(crate) fn draw_copied(dice: &Dice) -> Shape {
+        Shape { is_copied: true, ..Shape::draw(dice) }
     }
 
     pub(crate) fn draw_repartitioning(dice: &Dice) -> Shape {

@@ -1,7 +1,8 @@
 //! Random runs, and a long one.
 
 use epochal_sim::{
-    FIRST_RELOCATING_SEED, FIRST_REPLACING_SEED, FIRST_TIGHT_SEED, Landmark, Shape, Simulation, run_seed, sweep,
+    FIRST_COPYING_SEED, FIRST_RELOCATING_SEED, FIRST_REPLACING_SEED, FIRST_TIGHT_SEED, Landmark, Shape, Simulation,
+    run_seed, sweep,
 };
 use std::time::Duration;
 
@@ -29,6 +30,11 @@ fn assert_holds(seeds: std::ops::Range<u64>) {
 #[test]
 fn the_cluster_goes_on_after_members_have_moved_beside_a_vacant_seat() {
     assert_holds(FIRST_RELOCATING_SEED..FIRST_RELOCATING_SEED + 10);
+}
+
+#[test]
+fn a_cluster_and_its_copy_stay_apart() {
+    assert_holds(FIRST_COPYING_SEED..FIRST_COPYING_SEED + 6);
 }
 
 #[test]
