@@ -1,5 +1,7 @@
 # A copy of a cluster joined the original
 
+[A later entry](../cluster-changes/copies-of-a-cluster.md) replaces this fix.
+
 **How it showed.** An independent test of the operator's tools copied a stopped cluster, gave the copy addresses and seeds of its own, and started it while one node of the original was restarting.
 A `DELETE` at the copy then deleted the original's index: `testing/reproducers/consensus/clone_joins_the_original_cluster.py`.
 

@@ -29,6 +29,9 @@ pub struct Config {
     pub is_absent_for_good: bool,
     /// An operator's word that this is not the machine which was once replaced at its address.
     pub takes_back: bool,
+    /// Names a command that this replica knows to have been committed, or is empty. The state machine may
+    /// [object](crate::StateMachine::objection) to a log that lacks it.
+    pub receipt: Vec<u8>,
     /// How long both of its peers must have missed a replica before they vacate its seat.
     pub vacate_after: Duration,
 }

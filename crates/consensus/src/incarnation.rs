@@ -21,7 +21,13 @@ use crate::replica::Replica;
 
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn run<S: StateMachine>(context: Arc<Context>, mut inbox: Inbox<S>, mut applier: Applier<S>) {
+pub async fn run<S: StateMachine>(
+    context: Arc<Context>,
+    mut inbox: Inbox<S>,
+    mut applier: Applier<S>,
+    cleared: impl Future<Output = ()>,
+) {
+    inbox.abstain(None, cleared).await;
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
@@ -63,8 +69,8 @@ async fn live<S: StateMachine>(
         }
     };
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
-    // Our own disk may lack the registration by which the place was taken back.
-    check_place::<S>(context, &own, context.config.takes_back)?;
+    // Our own disk may lack the registration by which the place was taken back, and whatever else was committed without us.
+    check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
     context.learn(own.ballot.tenures.0);
     let own = known.insert(own);
 
@@ -76,7 +82,7 @@ async fn live<S: StateMachine>(
             inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
-        check_place::<S>(context, &image, context.takes_back())?;
+        check_place::<S>(context, &image, Config { takes_back: context.takes_back(), ..context.config.clone() })?;
         if is_admitted || !awaits_admission::<S>(context, own, &image, peers_last) {
             break (image, tenure);
         }
@@ -124,8 +130,7 @@ async fn live<S: StateMachine>(
 }
 
 /// Settings can be wrong or out of date, so the log has the last word on whether this replica is one of its own.
-fn check_place<S: StateMachine>(context: &Context, image: &Image, takes_back: bool) -> io::Result<()> {
-    let config = Config { takes_back, ..context.config.clone() };
+fn check_place<S: StateMachine>(context: &Context, image: &Image, config: Config) -> io::Result<()> {
     let objection = S::objection(&config, context.rpc.address(), &image.snapshot().state, image.commands());
     objection.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
 }

@@ -71,6 +71,17 @@ pub struct Consensus<S: StateMachine> {
 impl<S: StateMachine> Consensus<S> {
     /// Starts the replica, which runs for as long as the process does, in the subdirectory `coordinator`.
     pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
+        Self::start_once(async {}, host, rpc, config, machine)
+    }
+
+    /// The same, but the replica shows nobody its disk, and takes no part, until it is `cleared`.
+    pub fn start_once(
+        cleared: impl Future<Output = ()> + Send + 'static,
+        host: &Host,
+        rpc: &Rpc,
+        config: Config,
+        machine: Arc<S>,
+    ) -> Self {
         let (publisher, standing) = watch::channel(Standing::Recovering);
         let context = Arc::new(Context {
             host: host.clone(),
@@ -97,7 +108,7 @@ impl<S: StateMachine> Consensus<S> {
         let is_admitted = context.is_admitted.clone();
         let scrubbed = context.clone();
         host.spawn(async move { match scrubbed.scrub_tenures().await {} }).detach();
-        host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
+        host.spawn(incarnation::run(context, inbox, Applier::new(machine), cleared)).detach();
         Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, may_found, is_admitted }
     }
 

@@ -115,7 +115,8 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         if let Some(&peer) = surveyed.keys().find(|&&peer| own.ballot.term == 0 && !is_holder(peer)) {
             impostor = Some(peer).filter(can_do_without);
             context.obstacle.send_replace(Some(Obstacle::NotTheHolder(peer)));
-            sleep(PAUSE_AFTER_SURVEY).await;
+            // At a founding it has only yet to make its claim, and there is no log that would make a survey costly.
+            sleep(if image.last().index == 0 { RETRY_PAUSE } else { PAUSE_AFTER_SURVEY }).await;
             continue;
         }
         let highest_term = reports.values().map(|report| report.term).fold(0, u64::max);

@@ -176,13 +176,14 @@ impl Client {
 
     /// Begins a new incarnation of this node, however long that takes, or gives the reason why it is not allowed one.
     /// It is `new` if its directory has not been in the cluster before, and `takes_back` if the operator means it to replace
-    /// its own successor.
+    /// its own successor. The `stamp` is its directory's.
     pub async fn register(
         &self,
         member: &Member,
         seat: Option<usize>,
         new: bool,
         takes_back: bool,
+        stamp: Option<crate::Stamp>,
         versions: Supported,
     ) -> Result<Joined, String> {
         self.process.lock().is_registered = false;
@@ -197,6 +198,8 @@ impl Client {
                 founding: *self.founding.lock(),
                 versions,
                 takes_back: Since(takes_back),
+                stamp: Since(stamp),
+                random: Since(None),
             });
             let answer = tokio::select! {
                 biased;

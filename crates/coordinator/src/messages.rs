@@ -30,6 +30,7 @@ requests! {
     248 => ReadClock -> WallTime,
     260 => CallBack -> Option<Process>,
     261 => Identify -> Process,
+    262 => CheckStamp -> StampCheck,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -270,6 +271,19 @@ pub struct Watermark {
 pub(crate) struct CallBack {
     pub name: String,
     pub address: String,
+}
+
+/// A member that has just started shows its peers its name and its directory's stamp. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckStamp(pub String, pub crate::Stamp);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum StampCheck {
+    Known,
+    /// The leader's log lacks it.
+    Foreign,
+    AskTheLeader,
+    NoLeader,
 }
 
 /// The call that it makes, which any node answers.

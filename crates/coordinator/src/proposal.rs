@@ -442,6 +442,10 @@ pub(crate) struct Registration {
     pub versions: Supported,
     /// An operator's word that it has moved, with its directory, to the address of a machine that it had replaced.
     pub takes_back: Since<9, bool>,
+    /// That of the last registration which its directory knows of.
+    pub stamp: Since<10, Option<crate::Stamp>>,
+    /// Drawn by the leader, for the stamp of this one.
+    pub random: Since<10, Option<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -469,4 +473,6 @@ pub struct Joined {
     pub roster: u64,
     /// The cluster version then.
     pub cluster_version: ClusterVersion,
+    /// To be kept in the directory, and shown at the next registration.
+    pub stamp: Since<10, Option<crate::Stamp>>,
 }

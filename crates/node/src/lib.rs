@@ -14,7 +14,7 @@ pub use founding::found;
 pub use leftovers::{Leftovers, check_directory};
 
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Client, Coordinator, Remains, Seat};
+use epochal_coordinator::{Client, Coordinator, Remains, Seat, Stamp};
 use epochal_events::{Event, emit};
 use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
@@ -26,7 +26,7 @@ use epochal_routes::Routes;
 use founding::Found;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -35,6 +35,8 @@ use tokio::time::{sleep, timeout};
 
 /// Without a spare, the loss of one small file would let any cluster take all the others for its own.
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity-spare"];
+/// Tells the cluster from its copies, which have the same identity. It changes at every start.
+const STAMP_FILE: &str = "stamp";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 /// After so many failed writes, a new incarnation is tried anyway, as it may free some room, or have something to lend.
 const MAX_DISK_PROBES: usize = 10;
@@ -80,6 +82,8 @@ pub struct Node {
     pool: Arc<Pool>,
     /// The newest that it knows the cluster to have reached.
     cluster_version: Mutex<ClusterVersion>,
+    /// That of its last registration.
+    stamp: Mutex<Option<Stamp>>,
     /// Set while the replicas in its directory, if there are any, may be another cluster's.
     is_nameless: AtomicBool,
     /// Why the last incarnation ended, and until when that explains the node's state.
@@ -120,6 +124,8 @@ impl Node {
             None if seat.is_some() => cluster_in_log(host).await,
             None => None,
         };
+        let stamp: Option<Stamp> =
+            if identity.is_some() { load_unless_damaged(host, STAMP_FILE).await?.flatten() } else { None };
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         rpc.introduce_as(&member.name, seat, seeds.len());
         let token = host.random();
@@ -145,6 +151,7 @@ impl Node {
                 may_found: false,
                 absent,
                 is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
+                receipt: stamp.map_or_else(Vec::new, |stamp| stamp.receipt(&member.name)),
                 takes_back: takes_back && identity.is_some(),
                 vacate_after: epochal_coordinator::VACATE_AFTER,
             };
@@ -155,6 +162,7 @@ impl Node {
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
+            stamp: Mutex::new(stamp),
             is_nameless: cluster.is_none().into(),
             failure: Mutex::default(),
             retirement: Mutex::default(),
@@ -226,13 +234,15 @@ impl Node {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
-            let new = !has_identity;
-            let joined = match self.client.register(&self.member, seat, new, takes_back, self.host.versions()).await {
-                Ok(joined) => joined,
-                Err(reason) => break reason,
-            };
+            let (new, stamp) = (!has_identity, *self.stamp.lock());
+            let joined =
+                match self.client.register(&self.member, seat, new, takes_back, stamp, self.host.versions()).await {
+                    Ok(joined) => joined,
+                    Err(reason) => break reason,
+                };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
+            *self.stamp.lock() = joined.stamp.0;
             takes_back = false;
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
@@ -248,14 +258,15 @@ impl Node {
             // The directory names its cluster and version before any replica writes to it.
             let cluster = joined.cluster;
             let has_risen = self.learn_version(joined.cluster_version);
-            let saved = if has_identity && !has_risen { Ok(()) } else { self.save_identity(cluster).await };
+            let can_wait = has_identity && !has_risen;
+            let saved = if can_wait { Ok(()) } else { self.save_identity(cluster).await };
             has_identity |= saved.is_ok();
             let stopped = match saved {
                 Ok(()) => tokio::select! {
                     biased;
                     reason = self.client.wrong_number_of_seeds() => break reason,
                     stopped = self.replicas.live(joined) => stopped,
-                    never = self.keep_identity(cluster) => match never {},
+                    never = self.keep_identity(cluster, can_wait) => match never {},
                 },
                 Err(error) => Stopped::Disk(error.to_string()),
             };
@@ -291,7 +302,14 @@ impl Node {
         }
         let name = self.member.name.clone();
         let identity = Identity { version: *self.cluster_version.lock(), cluster, name };
+        // Another cluster's stamp must not be left beside this one's identity.
+        self.save_stamp().await?;
         write_identity(&self.host, identity).await
+    }
+
+    async fn save_stamp(&self) -> io::Result<()> {
+        let (dir, stamp) = (self.host.dir(), *self.stamp.lock());
+        self.host.blocking(move || dir.save(STAMP_FILE, &stamp)).await
     }
 
     /// Tells whether that is news.
@@ -307,7 +325,12 @@ impl Node {
 
     /// Scrubs the identity, and has it follow the cluster version. Until it does, an older build is turned away later:
     /// by its peers, and by each value that it cannot read.
-    async fn keep_identity(&self, cluster: u64) -> Infallible {
+    async fn keep_identity(&self, cluster: u64, has_new_stamp: bool) -> Infallible {
+        // The replicas do not wait for this, so it makes no start slower, and a full disk stops none.
+        if has_new_stamp {
+            // If this fails, the directory passes for an older copy.
+            let _ = self.save_stamp().await;
+        }
         let mut rosters = self.client.rosters();
         loop {
             let risen = rosters.wait_for(|roster| self.learn_version(roster.cluster_version));
@@ -318,12 +341,13 @@ impl Node {
             }
             let dir = self.host.dir();
             let verify = move || {
-                for file in IDENTITY_FILES {
+                let mut files = IDENTITY_FILES.into_iter().chain([STAMP_FILE]);
+                for file in files.clone() {
                     // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries
                     // again.
                     let _ = dir.remove_draft(file);
                 }
-                IDENTITY_FILES.iter().try_for_each(|file| dir.verify_saved(file))
+                files.try_for_each(|file| dir.verify_saved(file))
             };
             if let Err(error) = self.host.blocking(verify).await {
                 tracing::error!("the identity will be written anew: {error}");
@@ -446,12 +470,17 @@ async fn load_identities(host: &Host) -> io::Result<[Option<Identity>; 2]> {
 }
 
 async fn load_identity(host: &Host, file: &'static str) -> io::Result<Option<Identity>> {
+    let Some(identity) = load_unless_damaged::<Identity>(host, file).await? else { return Ok(None) };
+    let checked = host.versions().check("the data directory", identity.version);
+    checked.map(|()| Some(identity)).map_err(|problem| io::Error::new(io::ErrorKind::Unsupported, problem))
+}
+
+async fn load_unless_damaged<T: DeserializeOwned + Send + 'static>(
+    host: &Host,
+    file: &'static str,
+) -> io::Result<Option<T>> {
     let dir = host.dir();
-    match host.blocking(move || dir.load::<Identity>(file)).await {
-        Ok(Some(identity)) => match host.versions().check("the data directory", identity.version) {
-            Ok(()) => Ok(Some(identity)),
-            Err(problem) => Err(io::Error::new(io::ErrorKind::Unsupported, problem)),
-        },
+    match host.blocking(move || dir.load(file)).await {
         Err(error) if is_damage(&error) => {
             tracing::warn!("the identity will be written anew: {error}");
             host.count_damage();

@@ -1,6 +1,6 @@
 //! Members of the coordinator that change their addresses. With the right seeds, they must always meet again.
 
-use epochal_gateway::{Gateway, ReadOptions};
+use epochal_gateway::{Gateway, ReadOptions, Work};
 use epochal_model::{Epoch, Error, Member, NodeState, Roles, Schema, Size};
 use epochal_node::{Config, Node};
 use epochal_platform::{Host, sim::World};
@@ -191,6 +191,64 @@ fn a_copy_of_a_cluster_serves_beside_the_original_and_does_not_join_it() {
         copies.await_serving("once the original was stopped").await;
         members.cut_power().await;
         assert_eq!(copies.gateway(1).sees("original").await, Ok(false));
+    });
+}
+
+/// Copies the running cluster. The copy is restarted a few times, so that its log is of a later term than the original's.
+async fn let_a_copy_get_ahead(members: &Members) -> Members {
+    let (world, machines) = (members.world.clone(), ["x", "y", "z"]);
+    for (copy, zone) in machines.iter().zip(ZONES) {
+        world.machine(copy).restore_disk(&world.machine(zone).copy_disk());
+    }
+    let seeds = machines.map(|machine| format!("{machine}:9300"));
+    let mut copies = Members { world, machines, seeds, hosts: Default::default(), nodes: Default::default() };
+    for _ in 0..4 {
+        (0..3).for_each(|seat| copies.start(seat, false));
+        copies.await_serving("as a copy").await;
+    }
+    copies.gateway(0).create("copy").await.unwrap();
+    copies
+}
+
+#[test]
+fn a_members_disk_from_a_copy_does_not_replace_the_originals_log() {
+    play(async |members| {
+        let (world, _copies) = (members.world.clone(), let_a_copy_get_ahead(members).await);
+        for (index, restarted) in [("warm", 0..1), ("cold", 0..3)] {
+            members.gateway(1).create(index).await.unwrap();
+            world.machine("a").restore_disk(&world.machine("x").copy_disk());
+            restarted.clone().for_each(|seat| members.start(seat, false));
+            sleep(15 * SECOND).await;
+            assert_ne!(members.gateway(1).sees(index).await, Ok(false));
+            assert!(members.gateway(0).sees(index).await.is_err());
+            assert!(restarted.len() == 3 || members.gateway(1).create("meanwhile").await.is_ok());
+
+            world.machine("a").wipe();
+            members.cut_power().await;
+            assert_eq!(
+                [members.gateway(0).sees(index).await, members.gateway(0).sees("copy").await],
+                [Ok(true), Ok(false)]
+            );
+        }
+    });
+}
+
+#[test]
+fn a_node_that_has_served_in_a_copy_is_refused_by_the_original_and_serves_nothing() {
+    play(async |members| {
+        let mut copies = let_a_copy_get_ahead(members).await;
+        members.world.machine("a").kill();
+        copies.seeds[1..].clone_from_slice(&members.seeds[1..]);
+        copies.start(0, false);
+        sleep(10 * SECOND).await;
+        let stray = copies.gateway(0);
+        assert!(stray.1.admit(Work::Write).unwrap_err().reason.contains("has registered with a copy"));
+        assert!(stray.create("stray").await.is_err() && stray.sees("copy").await.is_err());
+        members.start(0, false);
+        members.await_serving("beside a node of the copy").await;
+        for index in ["copy", "stray"] {
+            assert_eq!(members.gateway(0).sees(index).await, Ok(false));
+        }
     });
 }
 

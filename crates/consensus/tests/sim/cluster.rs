@@ -146,6 +146,7 @@ impl Cluster {
             may_found,
             absent,
             is_absent_for_good,
+            receipt: Vec::new(),
             takes_back: false,
             vacate_after: self.vacate_after,
         };

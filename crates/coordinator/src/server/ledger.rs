@@ -3,7 +3,7 @@
 use crate::messages::Answer;
 use crate::roster::{Change, TAKING_BACK};
 use crate::state::{Command, State};
-use crate::{Leftover, Roster, Seat, Verdict};
+use crate::{Leftover, Roster, Seat, Stamp, Verdict};
 use bytes::Bytes;
 use epochal_compat::Supported;
 use epochal_consensus::{StateMachine, Tenure};
@@ -210,6 +210,15 @@ impl StateMachine for Ledger {
         if founded != given {
             return Some(format!(
                 "this directory's cluster was founded with {founded} seeds, and the node was given {given}"
+            ));
+        }
+        // The log of a copy may be the longer. To adopt it would lose all that was written here since the copying.
+        if let Some((name, stamp)) = Stamp::in_receipt(&seat.receipt).filter(|_| seat.absent.is_none())
+            && !state.stamps.0.may_have_given(&name, stamp)
+        {
+            return Some(format!(
+                "the best of the members' logs lacks the last registration of {name}. So one member's directory has been in a \
+                 copy of this cluster, or two are older copies. Put the right ones back, or empty the one that is the copy's"
             ));
         }
         let successor = state.roster.successor(seat.me, address).filter(|_| !seat.takes_back)?;

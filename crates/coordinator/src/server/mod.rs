@@ -20,6 +20,7 @@ mod obstacle;
 mod pace;
 mod precedence;
 pub(crate) mod quorum;
+mod registrations;
 mod regulars;
 mod renewals;
 mod sealer;
@@ -33,17 +34,15 @@ pub use sealer::MAX_EPOCHS_UNDER_WAY;
 
 use crate::catalog::Abridger;
 use crate::messages::*;
-use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
-use crate::twins;
 use crate::{Incarnation, Roster, Seat};
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Index, NodeState};
 use epochal_platform::Host;
-use epochal_platform::rpc::{self, Address, Peer, Rpc};
+use epochal_platform::rpc::{self, Peer, Rpc};
 use failure_detector::FailureDetector;
 use headroom::Headrooms;
 use ledger::{Applied, Ledger, Reached};
@@ -60,8 +59,6 @@ use watchdog::Watchdog;
 const MAX_EPOCHS_IN_A_REPLY: u64 = 64;
 /// Of the mappings that they carry, but for the last epoch's.
 const MAX_WEIGHT_OF_A_REPLY: usize = 1 << 20;
-/// A node that moves or is replaced waits this long, if nothing at all comes back from its former address.
-const NAMESAKE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
@@ -92,8 +89,9 @@ impl Coordinator {
     pub fn start(host: &Host, rpc: &Rpc, seat: Seat, seeds: &[String]) -> Arc<Coordinator> {
         let members = seat.peers.clone();
         let me = seat.me;
+        let cleared = registrations::clear_directory(rpc.clone(), seat.clone());
         let ledger = Arc::new(Ledger { versions: host.versions(), ..Ledger::default() });
-        let consensus = Consensus::start(host, rpc, seat, ledger.clone());
+        let consensus = Consensus::start_once(cleared, host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
         let standing = consensus.standing();
         let this = Arc::new(Coordinator {
@@ -129,6 +127,7 @@ impl Coordinator {
         rpc.serve_with(&this, async |this, CallBack { name, address }| {
             this.rpc.call_once(&Peer::node(&name, &address), &Identify).await.ok()
         });
+        rpc.serve_with(&this, Self::check_stamp);
         rpc.serve_with(&this, Self::check_in);
         rpc.serve_with(&this, Self::share_headroom);
         rpc.serve_with(&this, Self::read_indexes);
@@ -218,10 +217,7 @@ impl Coordinator {
         let command = match operation {
             Operation::Proposal(proposal) => return self.sealer.submit(proposal, crate::Sender::AnyClient).await,
             Operation::Reissues(proposal) => return self.sealer.submit(proposal, crate::Sender::Cluster).await,
-            Operation::Registration(registration) => match self.running_objection(&registration).await {
-                Some(reason) => return Answer::Admission(Admission::Refused(reason)),
-                None => Command::Register(registration),
-            },
+            Operation::Registration(registration) => return self.register(registration).await,
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
             Operation::Change(Change::TakeOver(it, _)) if !self.can_call(it.to).await => {
                 return Answer::Changed(Err("the new node cannot be called".into()));
@@ -231,45 +227,15 @@ impl Coordinator {
                 Some(reason) => return Answer::Changed(Err(reason)),
             },
         };
+        self.commit(command).await
+    }
+
+    async fn commit(&self, command: Command) -> Answer {
         match self.consensus.propose(command).await {
             Ok(Applied::Answer(answer)) => answer,
             Err(ProposeError::NotLeader) => Answer::NotTaken,
             _ => Answer::Unknown,
         }
-    }
-
-    /// Why a registration is refused, for what runs elsewhere.
-    async fn running_objection(&self, registration: &Registration) -> Option<String> {
-        let name = &registration.member.name;
-        match tokio::join!(biased; self.running_twin(registration), self.running_namesake(registration)) {
-            (Some(address), _) => Some(format!(
-                "this is a copy of the cluster that is running at {address}, which has nodes of an older build; upgrade those, or \
-                 start all nodes of the copy where they cannot reach them"
-            )),
-            (_, Some(address)) => Some(format!("{name} is running at {address}; to replace it, stop that one first")),
-            (None, None) => None,
-        }
-    }
-
-    /// A node that came in at a new address would use the nodes of a [twin](crate::twins).
-    async fn running_twin(&self, Registration { member, .. }: &Registration) -> Option<Address> {
-        let roster = self.ledger.state.lock().roster.clone();
-        if roster.members().any(|(_, known)| known.address == member.address) {
-            return None;
-        }
-        twins::running_twin(&self.rpc, &roster).await.map(|member| member.address().clone())
-    }
-
-    /// Where another process is that a registration would oust. A machine that was given up may come back with any disk,
-    /// and at any address, so only its successor's being alive tells it from a replacement.
-    async fn running_namesake(&self, registration @ Registration { member, .. }: &Registration) -> Option<Address> {
-        let roster = self.ledger.state.lock().roster.clone();
-        // The log's own reasons say more.
-        let is_allowed = roster.objection(registration).is_none();
-        let node = roster.find(&member.name).filter(|&node| is_allowed && !roster.is_removed(node))?;
-        let holder = Some(roster.peer(node)).filter(|holder| **holder.address() != *member.address)?;
-        let is_running = tokio::time::timeout(NAMESAKE_TIMEOUT, self.rpc.finds_running(holder)).await.ok()?;
-        is_running.then(|| holder.address().clone())
     }
 
     async fn follow(self: Arc<Self>, Follow { first, most }: Follow) -> Followed {

@@ -20,6 +20,7 @@ mod repartitioning;
 mod repositories;
 mod revisions;
 mod scripts;
+pub(crate) mod stamps;
 mod switch;
 mod templates;
 mod writes;
@@ -42,6 +43,7 @@ use keys::Keys;
 use receipts::KeyReceipt;
 use repartitioning::Repartitioning;
 use serde::{Deserialize, Serialize};
+use stamps::{Stamp, Stamps};
 use std::collections::{BTreeMap, VecDeque};
 use std::{fmt::Display, io, sync::Arc, time::Duration};
 use xxhash_rust::xxh3::xxh3_64;
@@ -111,6 +113,7 @@ pub(crate) struct State {
     revisions: Since<9, Option<revisions::Revisions>>,
     /// Of the batches above the horizon, in the order of their epochs.
     footprints: Since<9, VecDeque<(Epoch, crate::Footprint)>>,
+    pub stamps: Since<10, Stamps>,
 }
 
 /// The epoch being sealed.
@@ -196,6 +199,12 @@ impl State {
             return Admission::Refused(reason);
         }
 
+        if registration.stamp.0.is_some_and(|shown| !self.stamps.0.may_have_given(&member.name, shown)) {
+            return Admission::Refused(stamps::of_another_history(&member.name));
+        }
+        let stamp = registration.random.0.map(|random| Stamp { incarnation: present + 1, random });
+        stamp.inspect(|&stamp| self.stamps.0.record(&member.name, stamp));
+
         // A node that merely restarts leaves the roster as it is, so nobody has to fetch that again.
         let node = self.roster.has(&member).unwrap_or_else(|| Arc::make_mut(&mut self.roster).enter(member, seat, new));
         if self.roster.versions(node) != versions {
@@ -215,6 +224,7 @@ impl State {
             sealed: self.sealed,
             roster,
             cluster_version,
+            stamp: Since(stamp),
         })
     }
 

@@ -26,6 +26,8 @@ fn registration(node: u16, replaces: u64) -> Registration {
         founding,
         versions: Supported::BUILD,
         takes_back: Since(false),
+        stamp: Since(None),
+        random: Since(None),
     }
 }
 
@@ -526,6 +528,7 @@ fn the_log_keeps_a_replaced_members_old_machine_out_before_anything_is_committed
         may_found: false,
         absent: None,
         is_absent_for_good: false,
+        receipt: Vec::new(),
         takes_back: false,
         vacate_after: crate::VACATE_AFTER,
     };

@@ -1,0 +1,64 @@
+# Telling a cluster from its copy
+
+This replaces the guess of [the first fix](../bugs/v9-a-copy-of-a-cluster-joined-the-original.md).
+
+## The problem
+
+A copy of a cluster's disks has the original's id, its names, and its addresses on record. The first fix asked a member for its roster, and took it for the original's if that had none of the asker's addresses. Three scripts broke that:
+
+- `clone_reads_a_node_of_the_original.py`: a data node has no roster to show, so the copy read from the original's. 15 of 40 gets were wrong.
+- `copy_of_a_renamed_cluster_joins_it.py`: "cannot tell" was taken for "ours", and a write through the copy replaced the original's document.
+- `cut_off_member_passes_for_the_original.py`: a member that had only been cut off passed for the original, and the cluster refused every new node.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A command that gives a copy a new id, as in etcd | Whoever forgets it has the bug. |
+| Better guesses by address | Each of the two so far caused the next bug. A copy on another network can have the very same names. |
+| Record each process's random token at its registration. Both ends of a connection must have the other's from their own coordinator. | A small model showed it safe between registered nodes. It was designed in full, and dropped for the reasons below. |
+| **Both ends must have met the same members, by their tokens, in two of three seats** | **Chosen** |
+
+Tokens on record left four things to be solved otherwise. Members talk before any can register. A node that has not registered must choose where to. A node whose members have all restarted knows none of their tokens, and so nobody to fetch them from.
+And a member that is cut off from the log, but makes a majority for reads, could not verify a gateway that had restarted. Every answer to those came down to "believe what most of your seeds lead to".
+Once that rule was there for members, it did for all other nodes too, and the table of tokens, its fetching and a second kind of connection for strangers were needless.
+
+The rule adds no message and no round trip. The side that answers puts its findings in the introduction that it sent anyway, and the caller decides. Nothing is checked for a call.
+A caller that lacks evidence connects to its seeds once more, at most every 50 ms. The rule needs no cluster version either, only two builds that have it.
+
+## What the rule needed
+
+`testing/spec/src/copying.rs` breaks without each of the first four.
+
+- **A majority.** One address that is reused would otherwise join the clusters.
+- **Tokens, and not names.**
+- **A memory of only the members that proved to be ours.** Some memory is needed, so that nodes go on while members are down. But if it kept all that was ever found, two mistakes on different days would add up to a majority.
+- **A narrow allowance for silence.** With one zone down and one member moved, a node that keeps running can meet only the third. A seed that is spelt alike and silent for both counts then, but not if all three are spelt alike.
+- **Seeds that follow the members.** Otherwise a copy on the machines that the members have left would own the stale seeds of every node that has not restarted. One member may still go back to its seed, as the simulation's members do after three moves.
+
+**The cost** is that a node with only one right seed no longer finds its cluster. It cannot be told from a copy's node with one wrong seed, so it waits and says so.
+
+## Disks that cross over
+
+Seeds say where a process belongs, and nothing of its disk. A node that had served in the copy, and was then given the original's seeds, passed for one that had moved. A gateway of the original then counted none of its documents (`node_of_a_copy_answers_for_the_original.py`).
+Fingerprints did not help, since groups have none. So each registration gets a random stamp, which the directory keeps. The coordinator keeps 32 for each node, since an older copy of a disk must still pass.
+The stamp is saved beside the replicas' start, and not before it, so a restart is no slower and a full disk stops none.
+
+A member takes part before it registers, and a copy's log is often of a later term. To adopt no log of one's own while both peers take part would have cured that, but changes the recovery, and comes too late: the tenures have forked by then.
+So a member first shows its stamp to its peers, which takes one round trip. Without a leader nobody can refuse it, and it is the peers that miss their own stamps in its log.
+
+A stamp changes only at a registration. So the disks of an original that was copied while it ran, and has not restarted since, have stamps that the copy knows too. Such a disk is not recognised in the copy, and such a member does not recognise the copy's log after a power cut.
+
+## A refused node
+
+A gateway needed no registration, so that of a refused node took writes. Refusing only after the refusal would have left a window, which `refused_nodes_gateway_takes_writes.py` hits at every start. So a gateway has no view until its node has registered.
+The price is that a gateway which starts during an election serves reads only after it. A removed node's gateway goes on until it is stopped, since a load balancer may still use it.
+
+## Beside version 9
+
+An old build has no token. Its address stands for one, and the guess stays for old members that are not at their seeds, with two changes. "Cannot tell" now means "do not call", and it takes two such members for a copy to refuse its nodes.
+
+## The simulation
+
+The seeds from 7000000000 copy the disks, stopped or running, under new names or the same, start the copy in any order, and lead one address to the wrong cluster. On 0.9, 47 of the first 60 fail.
+In five the copy shows the original's writes or loses its own, first at 7000000005, and in the rest it never serves.
