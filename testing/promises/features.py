@@ -1,7 +1,7 @@
-"""The requests that need cluster version 8, and their judge: scripts, tasks, the feed of changes, filtered aliases, live reindexing and snapshots.
+"""These requests and their judge: scripts, tasks, the feed of changes, filtered aliases, live reindexing and snapshots.
 
 Most go to the index `market`, whose writes are part of the model. Half of its titles are long enough to have positions. It is loaded,
-edited and searched from the start, as is `leaflets`, so it also meets the upgrade. The other workloads wait until `await_version_8` has prepared for them.
+edited and searched from the start, as is `leaflets`, so it also meets the upgrade. The other workloads wait until `prepare` has prepared for them.
 """
 import bisect, contextlib, itertools, math, threading, time
 import catalogue, oracle
@@ -69,10 +69,7 @@ def set_up(client):
         assert call["status"] in (200, 201) and not call["answer"].get("errors"), str(call["answer"])[:500]
 
 
-def await_version_8(client):
-    status = client.call("version", "GET", "/_epochal/status", keep_answer=lambda answer: {"cluster_version": answer["cluster_version"]})
-    if status["status"] != 200 or (status["answer"]["cluster_version"] or 0) < 8:
-        return time.sleep(0.5)
+def prepare(client):
     aliases = [{"add": {"index": "market", "alias": alias, "filter": filter}} for alias, filter in FILTERS.items()]
     for request in [("PUT", "/market/_settings", {"index.changes": "both"}), ("POST", "/_aliases", {"actions": aliases}),
                     ("PUT", "/_snapshot/vault", {"type": "fs", "settings": {"location": "vault", "continuous": True}})]:
@@ -121,7 +118,7 @@ def edit_and_search_the_leaflets(client):
 def raise_a_counter(client):
     """The first try often has too little time, and a twin often sends the same at once."""
     if not ready.is_set():
-        return await_version_8(client)
+        return prepare(client)
     chance, id = client.random, str(client.random.randrange(COUNTERS))
     request, about = ("raise", "POST", f"/counters/_update/{id}", {"script": RAISE}), {"key": f"key-{client.unique()}", "counter": id}
     twin = threading.Thread(target=client.twin.call if chance.random() < 0.3 else lambda *_, **__: None, args=request, kwargs=about)

@@ -76,7 +76,8 @@ def older_programs_for(script: Path) -> dict[str, str]:
         variable, release = "PREVIOUS", (RELEASES.findall(beside) or RELEASES.findall(about) or [LAST_RELEASE])[-1]
     else:
         return {}
-    return {variable: os.environ.get(variable) or program_of(release)}
+    needed = {variable: release, **({"LAST_RELEASE": LAST_RELEASE} if "step_through_the_last_release" in source else {})}
+    return {name: os.environ.get(name) or program_of(commit) for name, commit in needed.items()}
 
 
 def job_for(script: Path, program: str, share: float | None = None) -> Job:

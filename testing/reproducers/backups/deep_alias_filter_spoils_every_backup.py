@@ -5,6 +5,7 @@ Cause: a saved definition wraps the filter in more levels, and serde_json reads 
 Control: CONTROL=1 gives the alias a shallow filter.
 """
 from backed_cluster import *
+from mixed_builds import finish, step_through_the_last_release
 
 c = Backed(14300)
 NEW = c.binary
@@ -22,9 +23,8 @@ def body(c):
     c.repository("vault")
     assert c.snapshot("vault", "monday")[1]["snapshot"]["state"] == "SUCCESS"
     if c.binary != NEW:
-        c.binary = NEW
-        assert c.command("restart").returncode == 0 and c.cli("nodes", "finish-upgrade", "--dir", c.dir).returncode == 0
-        until(c.takes_writes, 20)
+        step_through_the_last_release(c)
+        finish(c)
     wrong = []
     status, answer = c.restore("vault/monday", "shop", "shop-monday")
     if status != 200:

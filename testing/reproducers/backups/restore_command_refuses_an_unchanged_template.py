@@ -20,7 +20,7 @@ def body():
         c.load("shop", {"1": {"seller": "ann"}})
         c.repository("vault")
         assert c.snapshot("vault", "monday")[0] == 200
-        restart(c, NEW)
+        step_through_the_last_release(c)
         finish(c)
         c.must("DELETE", "/shop")
         restore = lambda: c.cli("restore", "--repository", "vault", "--snapshot", "monday", "--dir", c.dir)

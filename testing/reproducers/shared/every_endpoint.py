@@ -8,7 +8,6 @@ MAPPINGS = {"properties": {"title": {"type": "text"}, "tag": {"type": "keyword"}
 TEMPLATE = {"source": '{"query": {"term": {"tag": "{{tag}}"}}}', "params": {"tag": "oak"}}
 RAISE = {"script": "ctx._source.n = (ctx._source.n ?: 0) + 1"}
 SLOWLY = "wait_for_completion=false&requests_per_second=1"
-# Each needs cluster version 8 or 9, or is kept only from then on.
 NEWER_FIELDS = [{"type": "text", "index_prefixes": {}}, {"type": "text", "index_options": "docs"}, {"type": "text", "index_phrases": True}, {"type": "text", "copy_to": "title"},
                 *({"type": kind} for kind in ("search_as_you_type", "completion", "flat_object", "rank_feature", "ip", "nested"))]
 

@@ -7,7 +7,7 @@ Promised (95, 150): no request fails for an upgrade, and a 503 means that someth
 Cause: `Gateway::refuse` still sends `ErrorKind::ScriptMissing`. Only a leader of the new build fits it to the version, in `server/version_gate.rs`.
 Control: the same request without a key, which gets its 404.
 
-PREVIOUS is the program of b2e1ba4.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 from mixed_builds import *
 

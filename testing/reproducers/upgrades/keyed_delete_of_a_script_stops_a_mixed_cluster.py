@@ -9,7 +9,7 @@ Cause: `delete` in `api/manage/scripts.rs` has its refusal kept under the key, a
 Its kind, `ErrorKind::ScriptMissing`, is new in version 8, and is not put through `Error::at`. So the log gets an entry that the old build cannot read.
 Control: the same request without a key.
 
-PREVIOUS is the program of b2e1ba4.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 from mixed_builds import *
 

@@ -18,10 +18,10 @@ def body(c):
     finish = c.cli("nodes", "finish-upgrade", "--url", ",".join(urls))
     assert finish.returncode == 1 and "upgrade or remove b2" in finish.stderr, finish
     assert c.command("restart", "b2").returncode == 0
-    assert c.status()["cluster_version"] == 7
+    assert c.status()["cluster_version"] == 9
     c.signal("a2", signal.SIGCONT)
-    return until(lambda: c.status()["cluster_version"] > 7, 5) and "the only order was refused, and yet the upgrade is finished"
+    return until(lambda: c.status()["cluster_version"] > 9, 5) and "the only order was refused, and yet the upgrade is finished"
 
 
-os.environ["EPOCHAL_MAX_VERSION"] = "7"
+os.environ["EPOCHAL_MAX_VERSION"] = "9"
 Cluster(23800, "--memory", "1G").attack(body)

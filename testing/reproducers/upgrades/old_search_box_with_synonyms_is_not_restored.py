@@ -2,7 +2,7 @@
 """A backup of bb576157 cannot be restored, if a `search_as_you_type` holds a long text with many synonyms.
 
 Promised (215): what a release has stored opens whole in every later one.
-Cause: the restored field is a new one, and so gets `FollowsReadings` (`give_rules_of_version_9` in crates/model/src/schema.rs).
+Cause: the restored field is a new one, and so gets `FollowsReadings` (`give_rules_of_new_field` in crates/model/src/schema.rs).
 With 12 synonyms for each word, a position then has 1,728 triples in place of 12.
 Control: the same text in a field of the type `text`. It needs PREVIOUS.
 """
@@ -26,7 +26,7 @@ def body():
             c.must("PUT", f"/{kind}/_doc/1?timeout=30s", {"title": text})
             assert c.cli("backup", f"{c.dir}/{kind}", "--dir", c.dir).returncode == 0
             c.must("DELETE", f"/{kind}")
-        restart(c, NEW), finish(c)
+        step_through_the_last_release(c), finish(c)
         assert c.cli("restore", f"{c.dir}/text", "--dir", c.dir).returncode == 0, "the control failed"
         done = c.cli("restore", f"{c.dir}/search_as_you_type", "--dir", c.dir)
         return done.returncode and f"the restore failed: {done.stderr.strip()[-300:]}"

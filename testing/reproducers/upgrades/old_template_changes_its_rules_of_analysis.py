@@ -40,7 +40,7 @@ def body():
             template = {"settings": {"analysis": analysis}, "mappings": {"properties": {"title": {"type": "text", "analyzer": "shop"}}}}
             cluster.must("PUT", f"/_index_template/{name}", {"index_patterns": [f"{name}-*"], "template": template})
         assert hits(cluster, "old-build", True) == right, "the control failed"
-        restart(cluster, NEW)
+        step_through_the_last_release(cluster)
         assert hits(cluster, "new-build", True) == right, "the control failed"
         finish(cluster)
         assert hits(cluster, "by-a-write", False) == right, "the control failed"

@@ -4,7 +4,7 @@ An index that a write makes from the same template takes documents without a rou
 
 Promised (214; CHANGELOG.md): "Put those aliases, mappings and templates again", and "both are obeyed once they are put again".
 Cause: `draft_for` in crates/api/src/manage/templates.rs reads the template's text anew with the cluster's present `has_prefixes`, while a write uses its stored schema.
-Control (CONTROL=1): the upgrade is not finished.
+Control: the same requests before the upgrade.
 """
 from mixed_builds import *
 
@@ -17,8 +17,8 @@ def body():
 
         c.must("PUT", "/_index_template/orders", {"index_patterns": ["orders-*"], "template": {"mappings": {"_routing": {"required": True}}}})
         assert statuses(1) == [201, 201]
-        restart(c, NEW)
-        os.environ.get("CONTROL") or finish(c)
+        step_through_the_last_release(c)
+        finish(c)
         put, written = statuses(2)
         return [put, written] != [201, 201] and f"a write without a routing gets a {put} in an index that was put, and a {written} in one that it makes itself"
 

@@ -6,7 +6,7 @@ Cause: slices go by `_seq_no` before cluster version 9, and then by the id. A sl
 catalog still has (crates/gateway/src/slices.rs).
 Control (CONTROL=1): the first slice stays open.
 
-PREVIOUS is the program of bb576157.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 from mixed_builds import *
 

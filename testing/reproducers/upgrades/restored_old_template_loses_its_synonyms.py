@@ -23,10 +23,7 @@ def body(c):
         template = {"settings": {"analysis": analysis}, "mappings": {"properties": {"title": title}}}
         c.must("PUT", f"/_index_template/{name}", {"index_patterns": [f"{name}-*"], "template": template})
     assert c.status()["cluster_version"] == 6, "VERSION_6 must be of version 6"
-    # This build cannot serve beside that one, and restores only once the upgrade is finished.
-    assert c.command("down").returncode == 0
-    c.binary = NEW
-    assert c.command("up").returncode == 0
+    step_through_the_last_release(c)
     finish(c)
     c.must("DELETE", "/canary")
     before = hits(1)

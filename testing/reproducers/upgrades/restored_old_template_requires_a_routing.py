@@ -3,7 +3,7 @@
 
 Promised (214; CHANGELOG.md): such declarations "are obeyed once they are put again".
 Cause: a backup holds only a template's text, which a restore puts as a new one (crates/api/src/manage/templates.rs).
-Control (CONTROL=1): this build restores it before the upgrade is finished.
+Control: the same write before the backup.
 """
 from mixed_builds import *
 
@@ -18,8 +18,8 @@ def body():
         c.must("PUT", "/orders-1/_doc/1", {"n": 1})
         run("backup")
         c.must("DELETE", "/orders-1"), c.must("DELETE", "/_index_template/orders")
-        restart(c, NEW)
-        os.environ.get("CONTROL") or finish(c)
+        step_through_the_last_release(c)
+        finish(c)
         run("restore")
         c.must("GET", "/_index_template/orders")
         status, answer = c.ask("PUT", "/orders-2/_doc/1", {"n": 1})

@@ -7,7 +7,7 @@ Promised (95, 214, 293): no request fails during an upgrade, and searches keep t
 Cause: `check_slice_of_scroll` in `api/search/body.rs` refuses below cluster version 9, even for an index that nobody writes.
 Control: the same scroll through a gateway of the old build.
 
-PREVIOUS is the program of bb576157.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 from mixed_builds import *
 

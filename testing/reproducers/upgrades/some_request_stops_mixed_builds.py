@@ -5,7 +5,7 @@ The tour goes through a gateway of each build, under a leader of each, with and 
 should be, then again, then with names that do not exist, and then with a wrong body.
 
 Promised (95, 150): no request fails for an upgrade, and until it is finished the old build can come back.
-PREVIOUS is the program of b2e1ba4 or bb576157.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 import collections, itertools, re
 from every_endpoint import TOUR
@@ -22,8 +22,7 @@ def tour(cluster, number, via, is_keyed, succeeded):
     def send(method, path, body, suffix, key):
         text = re.sub(r"\$(\w+)", lambda name: known[name[1]] if suffix == number else "unknown", json.dumps([path, body]).replace("@", str(suffix)))
         status, answer = cluster.ask(method, *json.loads(text), via=via, headers={"Idempotency-Key": f"key-{key}"} if is_keyed else {})
-        # A cluster that b2e1ba4 has set up has no place for snapshots.
-        if status >= 500 and "has neither a --snapshot-folder" not in str(answer):
+        if status >= 500:
             yield f"{method} {text[:150]} by way of {via}, {'with' if is_keyed else 'without'} a key, got {status}: {str(answer)[:200]}"
         return status, answer
 
@@ -78,8 +77,7 @@ def faults(cluster):
 
 def body():
     with tempfile.TemporaryDirectory() as folder:
-        has_snapshots = "--snapshot-folder" in subprocess.run([previous(), "cluster", "up", "--help"], capture_output=True, text=True).stdout
-        with cluster_of(previous(), 11200, "--nodes", "6", *["--snapshot-folder", folder] * has_snapshots, kind=Keyed) as cluster:
+        with cluster_of(previous(), 11200, "--nodes", "6", "--snapshot-folder", folder, kind=Keyed) as cluster:
             return next(faults(cluster), None)
 
 

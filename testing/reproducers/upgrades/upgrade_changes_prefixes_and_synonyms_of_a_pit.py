@@ -10,7 +10,7 @@ Cause: `search/gateway/prefixes.rs`, `dsl/query/varieties.rs`, `can_be_parted` i
 do not ask for the cluster version of the epoch that they read.
 Control: the same restart with the old build.
 
-PREVIOUS is the program of bb576157.
+PREVIOUS is the program of the last release, b6cd905b.
 """
 from mixed_builds import *
 

@@ -27,7 +27,7 @@ def body():
         assert not restore(), "the control failed"
         # That restore has dropped the filter.
         cluster.must("PUT", "/_index_template/shops", {"index_patterns": ["shop*"], "template": {"aliases": aliases}})
-        restart(cluster, NEW)
+        step_through_the_last_release(cluster)
         finish(cluster)
         if refusal := restore():
             return refusal
