@@ -31,7 +31,7 @@ impl Request for Envelope {
     type Reply = ();
 }
 
-/// Before a claim: "does another process take part at my address?" From cluster version 9.
+/// Before a claim: "does another process take part at my address?"
 #[derive(Serialize, Deserialize)]
 pub struct Knock {
     pub from: usize,

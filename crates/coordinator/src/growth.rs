@@ -1,4 +1,4 @@
-//! New fields that travel with the writes which bring them, so that neither takes effect without the other. From cluster version 9.
+//! New fields that travel with the writes which bring them, so that neither takes effect without the other.
 
 use crate::{Batch, Intent, Outcome, Target};
 use epochal_model::{Epoch, IndexId, MappingChange};

@@ -1,5 +1,4 @@
 //! What gateways and the coordinator say to each other of jobs, the requests that go on after their clients have left.
-//! All of it is from cluster version 8.
 
 use crate::Bookmark;
 use bytes::Bytes;
@@ -85,18 +84,18 @@ pub enum JobEffect {
     Switch(Switch),
     /// It needs no change up to this epoch any more, so drop those that nobody else follows.
     Release(Epoch),
-    /// It writes to these indexes, so none of them may be switched until it ends. From cluster version 9.
+    /// It writes to these indexes, so none of them may be switched until it ends.
     WriteTo(Vec<IndexId>),
-    /// Nothing, but it fails while another job writes to this index. From cluster version 9.
+    /// Nothing, but it fails while another job writes to this index.
     CheckWriters(IndexId),
-    /// Give its destination the fields that its source has gained after this epoch. From cluster version 9.
+    /// Give its destination the fields that its source has gained after this epoch.
     CarryFields(Epoch),
     /// [Follow](JobEffect::Follow) the first index to copy it to the second, which the job has made. If the job is refused,
-    /// delete that again, unless somebody has come to use it. From cluster version 9.
+    /// delete that again, unless somebody has come to use it.
     CopyToNew(IndexId, IndexId),
-    /// Finish a restore's fills, and have its templates and scripts replace their namesakes. From cluster version 9.
+    /// Finish a restore's fills, and have its templates and scripts replace their namesakes.
     Reveal(FillChange, Arc<GlobalState>),
-    /// Has each batch for the source of a live reindex wait so long, for a while. From cluster version 9.
+    /// Has each batch for the source of a live reindex wait so long, for a while.
     SlowWrites(IndexId, Duration),
 }
 

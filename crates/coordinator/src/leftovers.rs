@@ -54,8 +54,7 @@ impl fmt::Display for Leftover {
             Leftover::Epochs(replica) => write!(f, "epochs in the log of {replica}"),
             Leftover::Pins(count) => write!(
                 f,
-                "points in time or scrolls, {count} in all (let them expire, or DELETE /_search/point_in_time/_all \
-                 and /_search/scroll/_all)"
+                "points in time or scrolls, {count} in all (let them expire, or DELETE /_search/point_in_time/_all)"
             ),
             Leftover::Jobs(ids) => {
                 let numbers = Vec::from_iter(ids.iter().map(|id| id.0.to_string())).join(", ");

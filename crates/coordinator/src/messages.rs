@@ -59,7 +59,7 @@ pub(crate) enum Operation {
     Renewal(Pin, Duration),
     Change(Change),
     Proposal(Proposal),
-    /// A batch of nothing but reissues, for which no client waits. Not before cluster version 8.
+    /// A batch of nothing but reissues, for which no client waits.
     Reissues(Proposal),
 }
 
@@ -91,7 +91,7 @@ pub(crate) enum Answer {
     Outdated(Arc<Roster>),
 }
 
-/// Asks a member to see to it that a pin is renewed, and whether it will. It is sent from version 7 on.
+/// Asks a member to see to it that a pin is renewed, and whether it will.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HoldRenewal {
     pub pin: Pin,
@@ -166,7 +166,7 @@ pub(crate) struct CheckIn {
 }
 
 /// A node tells how many bytes writes may still take on its disk. It is told the same of the feeds of all partitions
-/// together, if the member knows. It is sent from version 7 on.
+/// together, if the member knows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShareHeadroom {
     pub node: NodeId,
@@ -182,12 +182,12 @@ pub struct Headroom {
     pub lacks_a_node: bool,
 }
 
-/// Asks for the version of a member's catalog, and for those of these indexes that it has. It is sent from version 7 on.
+/// Asks for the version of a member's catalog, and for those of these indexes that it has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadIndexes(pub BTreeSet<IndexId>);
 
 /// Asks for what is [attached](Intent::Attach) to a pin. The answer is `None` if the member does not get to the epoch
-/// soon. It is sent from version 7 on.
+/// soon.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadAttachment {
     pub pin: Pin,
@@ -206,7 +206,7 @@ pub(crate) struct ReadJobs(pub Option<JobId>, pub Epoch);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadJobRequest(pub JobId, pub Epoch);
 
-/// Likewise, for what has happened after an earlier epoch. It is sent from version 9 on.
+/// Likewise, for what has happened after an earlier epoch.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadHistory {
     pub after: Epoch,
@@ -266,7 +266,7 @@ pub struct Watermark {
     pub tenures: Since<9, crate::Tenures>,
 }
 
-/// Has a member call a node, and say which process has answered. From cluster version 9.
+/// Has a member call a node, and say which process has answered.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CallBack {
     pub name: String,

@@ -162,34 +162,34 @@ pub enum Intent {
         /// See [`PinInfo::holder`](crate::PinInfo::holder).
         holder: Since<9, Option<epochal_model::Application>>,
     },
-    /// Change the settings of all of these indexes that still exist, or of none. From version 7.
+    /// Change the settings of all of these indexes that still exist, or of none.
     ChangeSettings(Vec<IndexId>, SettingsChange),
-    /// Do nothing, and fail so, unless the proposal's key has another outcome. From version 7.
+    /// Do nothing, and fail so, unless the proposal's key has another outcome.
     Refuse(Error),
-    /// Keep this under the proposal's key. From version 7.
+    /// Keep this under the proposal's key.
     Bookmark(Bookmark),
-    /// Add to all of these mappings, or to none. From version 7.
+    /// Add to all of these mappings, or to none.
     RemapAll(Vec<(Target, MappingChange)>),
-    /// Change nothing, but be given a verdict, as on a key. From version 7.
+    /// Change nothing, but be given a verdict, as on a key.
     Nothing,
     /// No longer proposed.
     Tick(WallTime),
-    /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one. From version 7.
+    /// Keep a text for as long as a client's pin is open, if there is room. A pin has only one.
     Attach(Pin, Arc<str>),
-    /// Make an index for a restore or a copy, given its name, sharding and mapping. From version 8.
+    /// Make an index for a restore or a copy, given its name, sharding and mapping.
     CreateToFill(String, Sharding, Schema, Box<Fill>),
-    /// Begin, advance or end fills. From version 8.
+    /// Begin, advance or end fills.
     ChangeFills(FillChange),
     /// No longer proposed.
     AdvanceConversion(IndexId, Seq),
-    /// Like [`Intent::Bookmark`], for a request that is or may become a job. From version 8.
+    /// Like [`Intent::Bookmark`], for a request that is or may become a job.
     KeepStep(Box<JobStep>),
-    /// Hold, cancel or rethrottle a job. From version 8.
+    /// Hold, cancel or rethrottle a job.
     ChangeJob(JobId, JobChange),
-    /// Drop these volumes of change logs, and all before them, as a disk needs their room. From version 8.
+    /// Drop these volumes of change logs, and all before them, as a disk needs their room.
     /// If the flag is set, the need is not urgent, and those are spared that a job has yet to read.
     DropVolumes(Vec<IndexId>, Since<9, bool>),
-    /// Like [`Intent::OpenPointInTime`], for a scroll of whichever indexes there are in its epoch. From version 8.
+    /// Like [`Intent::OpenPointInTime`], for a scroll of whichever indexes there are in its epoch.
     OpenScroll {
         /// How long it outlives its last use.
         keep_alive: Duration,
@@ -200,16 +200,16 @@ pub enum Intent {
         /// See [`PinInfo::holder`](crate::PinInfo::holder).
         holder: Since<9, Option<epochal_model::Application>>,
     },
-    /// Keeps a script under an id, or without a source forgets it. From cluster version 8 on.
+    /// Keeps a script under an id, or without a source forgets it.
     /// If the flag is set, it is refused where it would replace another script.
     StoreScript(String, Option<Arc<str>>, Since<9, bool>),
-    /// Add or replace the API key of this name, or with `None` revoke it. From version 8.
+    /// Add or replace the API key of this name, or with `None` revoke it.
     ChangeKey(String, Option<Arc<epochal_model::ApiKey>>),
-    /// Keeps a repository's definition under a name, or without one forgets it. From cluster version 8 on.
+    /// Keeps a repository's definition under a name, or without one forgets it.
     SetRepository(String, Option<Arc<str>>),
-    /// Like [`Intent::PlaceTerm`], but it gives the term no mark. From version 8.
+    /// Like [`Intent::PlaceTerm`], but it gives the term no mark.
     PlaceUnmarked(IndexId, Term, Vec<u32>),
-    /// Notes that an export of these indexes has begun whose slices go by the id. From version 9.
+    /// Notes that an export of these indexes has begun whose slices go by the id.
     SliceById(Vec<IndexId>),
 }
 
@@ -334,7 +334,7 @@ pub enum Outcome {
     /// Where a job stands.
     Job(Box<JobState>),
     /// Nothing was done, as the batch's [read set](crate::ReadSet) of this epoch may not hold. It may be proposed again under
-    /// the same id, with that of a later epoch. From cluster version 9.
+    /// the same id, with that of a later epoch.
     Overtaken(Epoch),
 }
 

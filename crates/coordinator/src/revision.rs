@@ -1,4 +1,4 @@
-//! The recent history of the definitions, which the coordinator keeps for continuous backups from cluster version 9 on.
+//! The recent history of the definitions, which the coordinator keeps for continuous backups.
 //!
 //! The catalog forgets what was replaced within seconds, and the change logs have only documents. With this, a backup that
 //! has been held up still learns the definitions and the time of each epoch.

@@ -55,7 +55,7 @@ pub(crate) struct Bill {
     /// How many of its keywords were new to their groups' columns. That is known too late to refuse the item, but counts
     /// against the request's later ones.
     pub distinct_keywords: usize,
-    /// Those that it has added count likewise, from cluster version 9.
+    /// Those that it has added count likewise.
     pub columns: Option<Columns>,
 }
 

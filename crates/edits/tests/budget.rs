@@ -7,7 +7,7 @@ use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Prove
 use epochal_routes::messages::Item;
 use serde_json::{Map, Value as Json, json};
 
-const REFUSED: Result<u64, ErrorKind> = Err(ErrorKind::OverBudget);
+const REFUSED: Result<u64, ErrorKind> = Err(ErrorKind::NoRoom);
 
 fn picture(bytes: usize) -> Json {
     json!({"n": 0, "picture": "x".repeat(bytes)})
@@ -354,5 +354,5 @@ async fn the_deletion_of_an_outgrown_document_takes_back_the_same_postings_witho
         partition.apply(&[vec![item("a", Action::Delete)]]).digest
     };
     // That of a build which read the numbers again.
-    assert_eq!(digest.await, 0);
+    assert_eq!(digest.await, 12_167_893_721_080_530_260);
 }

@@ -3,5 +3,4 @@
 mod budget;
 mod chunks;
 mod determinism;
-mod panics;
 mod partition;

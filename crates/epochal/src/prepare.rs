@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 /// No index can have this name.
 const NO_INDEX: &str = "_PREPARE-UPGRADE";
 const ACTIONS: usize = 1000;
@@ -63,7 +63,7 @@ fn prepare(node: &Path, gateways: &[Client], began: Instant) -> Result<()> {
         } else if found.snapshot != first_snapshot && !lasting.is_empty() {
             bail!("the cluster still has, from before its last upgrade: {}. Then run this again", listed(&lasting));
         }
-        ensure!(began.elapsed() < PATIENCE, "it still has {}. See that its node runs and has caught up", listed(&all));
+        ensure!(began.elapsed() < TIMEOUT, "it still has {}. See that its node runs and has caught up", listed(&all));
         if all != shown {
             eprintln!("{:4}s  {}: waiting for the end of {}", began.elapsed().as_secs(), node.display(), listed(&all));
             shown = all;

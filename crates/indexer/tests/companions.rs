@@ -264,15 +264,9 @@ fn words_that_a_failed_flush_has_numbered_are_saved_by_the_next() {
 }
 
 #[test]
-fn version_7_bytes_are_unchanged() {
+fn plain_postings_leave_their_companions_open_beside_those_that_know_them() {
     World::run(8, async |world| {
         let mut shop = Shop::open(&world.machine("a").boot(), AMPLE).await;
-        let document = [json!({"title": "oak oak table", "category": "home"})];
-        let feed = &feeds(&shop.index, ClusterVersion::V7, 5, &document)[0];
-        // The replica's `determinism` tests compare whole epochs with the release's.
-        assert_eq!((feed[0], feed.windows(5).filter(|bytes| bytes == b"table").count()), (2, 1));
-
-        // One memtable spans the upgrade.
         for version in [ClusterVersion::V7, ClusterVersion::V8, ClusterVersion::V8] {
             shop.head.cluster_version = Since(version);
             shop.write(["oak table".to_owned()]);

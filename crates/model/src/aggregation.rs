@@ -19,9 +19,9 @@ pub enum Aggregation {
     /// One of the others, over the nested objects that this way leads to, as if they were the matches. With no other, it
     /// counts them, in one bucket of [`Aggregated::Counts`].
     Objects(Vec<NestedLevel>, #[serde(deserialize_with = "recursive")] Option<Box<Aggregation>>),
-    /// Buckets with aggregations inside them. From cluster version 8.
+    /// Buckets with aggregations inside them.
     Tree(#[serde(deserialize_with = "recursive")] Box<Branch>),
-    /// One of the first three, over what a script gives in place of its field. From cluster version 8.
+    /// One of the first three, over what a script gives in place of its field.
     Scripted(Arc<ScriptedValues>, #[serde(deserialize_with = "recursive")] Box<Aggregation>),
 }
 
@@ -110,7 +110,7 @@ pub enum Arithmetic {
     Intervals(Vec<f64>),
     /// A bucket for each number, which is its key. It counts values, so a match that has one twice counts twice.
     Frequencies,
-    /// A histogram whose buckets' starts are rounded. See [`histogram_bucket`](crate::histogram_bucket). From version 8.
+    /// A histogram whose buckets' starts are rounded. See [`histogram_bucket`](crate::histogram_bucket).
     RoundedHistogram {
         /// Above zero.
         width: f64,

@@ -236,7 +236,7 @@ pub enum WordFilter {
     /// Cuts a word into parts.
     Delimit(Delimiting),
     /// Like `Synonyms`, but the words of each replacement take the positions of the text's own, one after another, in
-    /// the order given. This and all that follow are from cluster version 8.
+    /// the order given.
     FlatSynonyms(BTreeMap<Vec<String>, Vec<Vec<String>>>),
     /// Replaces a word with what the groups of some regular expressions match in it, if they match anything.
     Capture {
@@ -427,7 +427,7 @@ pub enum Stemmer {
     LightPortuguese,
     /// For Spanish.
     LightSpanish,
-    /// Dolamic and Savoy's. This and all that follow are from cluster version 8.
+    /// Dolamic and Savoy's.
     Czech,
     /// Larkey's light one.
     Arabic,

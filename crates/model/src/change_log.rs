@@ -1,4 +1,4 @@
-//! What has happened to an index's documents, in the order of the epochs. All of it is from cluster version 8.
+//! What has happened to an index's documents, in the order of the epochs.
 //!
 //! While an index is *followed*, by its settings or by a job, the partitions write each change to its *change log*. That
 //! is a series of hidden tables, its *volumes*, which are logged, copied and transferred like any other. The coordinator

@@ -51,29 +51,29 @@ pub enum ErrorKind {
     OverBudget,
     /// The request outlasted its timeout, though all that it needed was in reach. No node sends this to another.
     TimedOut,
-    /// An item is sound, but its request or its epoch had no room for it. From cluster version 8 on.
+    /// An item is sound, but its request or its epoch had no room for it.
     NoRoom,
-    /// A write has to wait until the catalog has room, or a restore has gone further. From cluster version 8 on.
+    /// A write has to wait until the catalog has room, or a restore has gone further.
     Blocked,
-    /// A document has a field that its index will map only once it has been restored. From cluster version 8 on.
+    /// A document has a field that its index will map only once it has been restored.
     UnmappedForNow,
-    /// A script cannot be compiled, or has failed. From cluster version 8 on.
+    /// A script cannot be compiled, or has failed.
     Script,
-    /// A script has made a field that its gateway had not foreseen, and so had not mapped. From cluster version 8 on.
+    /// A script has made a field that its gateway had not foreseen, and so had not mapped.
     Unforeseen,
-    /// No script is stored under that id. From cluster version 8 on.
+    /// No script is stored under that id.
     ScriptMissing,
     /// The changes that were asked for are no longer kept. No node sends this to another.
     ChangesGone,
-    /// The index's settings let no document change. From cluster version 8 on.
+    /// The index's settings let no document change.
     WriteBlocked,
     /// The request's API key does not allow it. No node sends this to another.
     Forbidden,
-    /// A write has met another version than its gateway had mapped its fields for. From cluster version 9 on.
+    /// A write has met another version than its gateway had mapped its fields for.
     Overtaken,
-    /// The index is closed. From cluster version 9 on.
+    /// The index is closed.
     IndexClosed,
-    /// The index requires a routing. From cluster version 9 on.
+    /// The index requires a routing.
     RoutingMissing,
 }
 

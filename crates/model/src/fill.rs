@@ -94,7 +94,7 @@ impl fmt::Display for FillToken {
     }
 }
 
-/// A step in the life of fills. From cluster version 8 on.
+/// A step in the life of fills.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FillChange {
     /// Begins to replace the documents of the index that takes the writes to a name.

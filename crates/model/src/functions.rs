@@ -76,13 +76,13 @@ pub enum Function {
     Decay(FieldId, Decay),
     /// From 0 to 1, by a hash of a seed and of the lowest value in a field, or else of the `_seq_no`.
     Random(Option<FieldId>, u64),
-    /// Of one of a field's [features](crate::feature). It is 0 for a document without it. From cluster version 8.
+    /// Of one of a field's [features](crate::feature). It is 0 for a document without it.
     Feature(FieldId, Feature),
     /// [`Function::Value`] for a nested object, whose record does not say what kind its numbers are. Likewise.
     ValueOfObject(FieldId, FieldKind, ValueFactor),
     /// The same for [`Function::Decay`].
     DecayOfObject(FieldId, FieldKind, Decay),
-    /// Of any fields, and of the query's score. From cluster version 8 on.
+    /// Of any fields, and of the query's score.
     Script(Arc<ScriptUse>),
 }
 
@@ -180,7 +180,7 @@ pub enum Curve {
     Gauss,
     Exponential,
     Linear,
-    /// It is a half at `scale`, whatever the `decay`. From cluster version 8.
+    /// It is a half at `scale`, whatever the `decay`.
     Reciprocal,
 }
 

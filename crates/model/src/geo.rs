@@ -68,7 +68,7 @@ pub enum Area {
     Circle(GeoPoint, f64),
     /// From a south-western corner to a north-eastern one. If that has the lower longitude, the box crosses the date line.
     Box(GeoPoint, GeoPoint),
-    /// Inside a ring of corners, on a flat map whose sides are the date line. From cluster version 8.
+    /// Inside a ring of corners, on a flat map whose sides are the date line.
     Polygon(Vec<GeoPoint>),
 }
 

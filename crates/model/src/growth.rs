@@ -81,7 +81,7 @@ impl SettingsChange {
 impl Schema {
     /// Counts objects and multi-fields too, as OpenSearch's `total_fields` limit does.
     pub const MAX_FIELDS: usize = 1000;
-    /// The setting that raises that, from cluster version 8.
+    /// The setting that raises that.
     pub const FIELDS_LIMIT: &str = "mapping.total_fields.limit";
     /// As far as it can be raised. Every epoch carries the mappings of the indexes that it writes to.
     pub const MAX_RAISED_FIELDS: usize = 10_000;
@@ -297,7 +297,7 @@ impl Schema {
     /// The setting that a closed index has, as in OpenSearch. Clients change it only by `_close` and `_open`.
     pub const CLOSED: &str = "verified_before_close";
 
-    /// Whether clients may neither read nor write its documents. From cluster version 9.
+    /// Whether clients may neither read nor write its documents.
     pub fn is_closed(&self) -> bool {
         self.settings.contains_key(Schema::CLOSED)
     }

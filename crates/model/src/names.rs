@@ -58,11 +58,11 @@ pub enum AliasChange {
     Remove(String, String),
     /// Deletes the index of exactly this name, so that an alias can take its place.
     DeleteIndex(String),
-    /// Like `Remove`, but each of the indexes must have had one. From cluster version 7 on.
+    /// Like `Remove`, but each of the indexes must have had one.
     RemoveExisting(String, String),
-    /// Like `RemoveExisting` for each pair of patterns, but they may overlap. From cluster version 8 on.
+    /// Like `RemoveExisting` for each pair of patterns, but they may overlap.
     RemoveAllExisting(Vec<String>, Vec<String>),
-    /// Takes from indexes the alias of exactly this name, if they have it by then. From cluster version 8 on.
+    /// Takes from indexes the alias of exactly this name, if they have it by then.
     RemoveIfPresent(String, String),
 }
 

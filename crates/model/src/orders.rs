@@ -48,7 +48,7 @@ pub enum Order {
     },
     /// Raise the cluster version to what the nodes have been upgraded for. No node can go back after that.
     FinishUpgrade,
-    /// Rebuild this zone's replicas on the nodes of the others. From cluster version 8.
+    /// Rebuild this zone's replicas on the nodes of the others.
     Evacuate(String),
     /// Move them back.
     EndEvacuation(String),

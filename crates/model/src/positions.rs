@@ -18,7 +18,7 @@ const FIRST_COLUMN: u16 = 1 << 15;
 const FIRST_OCCURRENCE: i64 = 1 << 15;
 
 impl ColumnId {
-    /// In a group, the rows of the versions that have positions have the number 0 here. From cluster version 8.
+    /// In a group, the rows of the versions that have positions have the number 0 here.
     pub const HAS_POSITIONS: ColumnId = ColumnId(FIRST_COLUMN - 1);
 
     /// Whether it is some text's [`FieldId::positions`].

@@ -12,7 +12,7 @@ pub enum Precision {
     Double,
     /// That of a `scaled_float` with this factor.
     Scaled(f64),
-    /// That of a `half_float`. From cluster version 8.
+    /// That of a `half_float`.
     Half,
 }
 

@@ -69,7 +69,7 @@ pub enum Query {
     WeighedPhrase(Box<WeighedPhrase>),
     /// The versions that have no [positions](crate::PositionCode), with score 1. The engine makes it.
     WithoutPositions,
-    /// A script that says so, with score 1. From cluster version 8 on.
+    /// A script that says so, with score 1.
     Script(Arc<ScriptUse>),
     /// What the engine makes of a range or a pattern that has too many terms to name.
     Surveyed(Box<Surveyed>),
@@ -251,9 +251,9 @@ pub enum SortBy {
     /// A field of some nested objects.
     Objects(Arc<ObjectSort>),
     /// The `_seq_no` that clients see: the seq, or after a reissue that of the version which a client wrote. So it is
-    /// never above the seq, and no two hits share it. From version 7.
+    /// never above the seq, and no two hits share it.
     SeqNo,
-    /// What a script gives: a keyword, or a number encoded as a double is. From version 8.
+    /// What a script gives: a keyword, or a number encoded as a double is.
     Script(Arc<ScriptUse>),
 }
 

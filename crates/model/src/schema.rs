@@ -387,7 +387,7 @@ pub enum FieldOption {
     /// A disabled object may also be written as dotted keys, such as `raw.colour`. Likewise given from version 7 on,
     /// since an older node refuses them.
     TakesDottedKeys,
-    /// Its type, if its kind does not say it. This and all that follow are from cluster version 8.
+    /// Its type, if its kind does not say it.
     Variety(Variety),
     /// A text's length does not count in its score.
     NoNorms,
@@ -409,9 +409,9 @@ pub enum FieldOption {
     Context(String, Option<String>),
     /// A version with this text gets [positions](crate::PositionCode), however short it is.
     IndexPhrases,
-    /// A phrase's prefix of so many characters, at least and at most, stands for all of its words. From cluster version 9.
+    /// A phrase's prefix of so many characters, at least and at most, stands for all of its words.
     IndexPrefixes(u8, u8),
-    /// A word counts once in a text's score, however often it is there. From cluster version 9.
+    /// A word counts once in a text's score, however often it is there.
     NoFrequencies,
     /// A text's length is the number of its distinct words. The coordinator gives this to a field that is made with
     /// `NoFrequencies`. One that gets that later cannot have it, since its stored lengths must be taken back as they were added.

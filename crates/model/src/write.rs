@@ -178,7 +178,7 @@ pub enum Action<B = Bytes> {
     /// Stores the document again under a new [`Seq`], so that its postings go where [splits](crate::Split) now want
     /// them. Clients can neither ask for this nor see it.
     Reissue,
-    /// Changes the document by a script. From cluster version 8 on.
+    /// Changes the document by a script.
     Script(Box<ScriptedUpdate<B>>),
 }
 
@@ -384,7 +384,7 @@ impl IdempotencyKey {
         IdempotencyKey { key: xxh3_128(&(!self.key).to_le_bytes()), ..self }
     }
 
-    /// For the try that may follow a second one, from version 9. It is made from the client's own key.
+    /// For the try that may follow a second one. It is made from the client's own key.
     pub fn for_last_try(self) -> IdempotencyKey {
         IdempotencyKey { key: xxh3_128(&(!self.key).to_be_bytes()), ..self }
     }

@@ -182,12 +182,10 @@ fn once_a_peer_is_back_on_one_lane_the_others_do_not_wait_for_its_former_process
 }
 
 #[test]
-fn a_reply_is_held_to_its_bound_from_cluster_version_8_on() {
+fn a_reply_is_held_to_its_bound() {
     with_pair(async |_, a, b| {
         let echo = Echo { bytes: vec![7; 1 << 20].into(), wait: Duration::ZERO };
         let call = async |max_reply| a.call_on(Lane::Main, max_reply, &at(b), &echo).await.map(|bytes| bytes.len());
-        assert_eq!(call(MaxReply::Small).await, Ok(1 << 20));
-        a.require_version(epochal_compat::ClusterVersion::V8);
         assert_eq!([call(MaxReply::Small).await, call(MaxReply::Page).await], [Err(Error::TooLarge), Ok(1 << 20)]);
     });
 }

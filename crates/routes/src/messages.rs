@@ -33,7 +33,7 @@ requests! {
     396 => MeasureRows -> Result<Measurement, Refusal>,
 }
 
-/// Stands for a [`Stage`] of a slice that the replica still holds. Not sent before cluster version 7.
+/// Stands for a [`Stage`] of a slice that the replica still holds.
 #[derive(Serialize, Deserialize)]
 pub struct Restage {
     /// Whose slice.
@@ -235,7 +235,7 @@ pub struct Scan {
     pub to_mirror: Since<9, Option<Epoch>>,
 }
 
-/// Asks for a partition's part of one volume of a change log. Not sent before cluster version 8.
+/// Asks for a partition's part of one volume of a change log.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ReadChanges {
     /// The partition.
@@ -336,7 +336,7 @@ pub enum Wanted {
     /// By its version.
     Seq(Seq),
     /// By its id, or else the delete whose version is still remembered. Only that has no source: an empty object stands
-    /// for one that is filtered out. A fetch has either no others, or only those. From cluster version 9 on.
+    /// for one that is filtered out. A fetch has either no others, or only those.
     IdOrDelete(String),
 }
 

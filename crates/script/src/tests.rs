@@ -210,3 +210,9 @@ fn a_run_that_is_not_brief_leaves_its_credit_for_the_next_try() {
     assert!((0..200).all(|_| runner.briefly(|it| it.number_of_bucket(Vec::new())).is_none()));
     assert_eq!(runner.number_of_bucket(Vec::new()), Ok(Some(100_000.0)));
 }
+
+#[test]
+fn a_panic_is_a_failure_of_the_script() {
+    let fault = crate::guarded::<()>(|| panic!("a bug")).expect_err("it has panicked");
+    assert_eq!(fault.into_error("runtime", "").kind, ErrorKind::Script);
+}

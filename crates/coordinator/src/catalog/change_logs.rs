@@ -42,7 +42,7 @@ impl Catalog {
         self.change_logs.0.get(&index)
     }
 
-    /// The source and the destination of each live reindex, from cluster version 9. The [targets](super::Target) of both
+    /// The source and the destination of each live reindex. The [targets](super::Target) of both
     /// are outdated when it begins and when it ends.
     pub fn mirrors(&self) -> impl Iterator<Item = (IndexId, IndexId)> {
         self.change_logs.0.iter().filter_map(|(&source, log)| Some((source, log.mirror.0?)))

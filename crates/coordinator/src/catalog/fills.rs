@@ -71,11 +71,9 @@ impl Catalog {
 
     /// Each fill's index and phase, and its first epoch unless it is abandoned. It includes the aliases of version 7.
     fn phases_at(&self, epoch: Epoch) -> impl Iterator<Item = (IndexId, FillPhase, Option<Epoch>)> {
-        let fills = self.entries.iter().flat_map(move |entry| {
+        self.entries.iter().flat_map(move |entry| {
             entry.fills_at(epoch).map(|span| (entry.index.id, span.fill.phase, span.fill.token.and(Some(span.began))))
-        });
-        let links = self.links.iter().filter(move |link| link.exists_at(epoch));
-        fills.chain(links.filter_map(|link| Some((link.index, link.alias.fill_phase()?, Some(link.added)))))
+        })
     }
 
     /// The index that a name stands for, if that name is a fill's token.

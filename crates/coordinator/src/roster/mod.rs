@@ -79,7 +79,7 @@ enum Membership {
     /// It is removed as soon as it holds nothing.
     Leaving,
     Removed,
-    /// It stays, but its zone's replicas are [wanted elsewhere](evacuation). From cluster version 8.
+    /// It stays, but its zone's replicas are [wanted elsewhere](evacuation).
     Evacuated,
 }
 

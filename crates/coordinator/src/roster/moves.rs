@@ -65,7 +65,7 @@ pub(crate) enum Change {
     /// The new node, in the incarnation of this number, has caught up.
     TakeOver(Move, u64),
     /// An order that holds only for this version of the roster, so that a copy which is held up on its way cannot meet
-    /// other nodes of the same names, or undo a later order. From cluster version 7.
+    /// other nodes of the same names, or undo a later order.
     OrderFor(u64, Order),
 }
 

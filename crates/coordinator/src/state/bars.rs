@@ -1,4 +1,4 @@
-//! The changes that an index refuses because of the state that it is in, from cluster version 9.
+//! The changes that an index refuses because of the state that it is in.
 
 use super::State;
 use crate::catalog::{Catalog, LATEST, Limits, Target};

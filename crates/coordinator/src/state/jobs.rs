@@ -204,7 +204,7 @@ impl State {
         self.jobs.0.running.values().any(|job| matches!(job.follows, Some(Followed::All)))
     }
 
-    /// The epoch after which a continuous backup may have yet to save changes. From cluster version 9.
+    /// The epoch after which a continuous backup may have yet to save changes.
     pub(super) fn saved_by_backups(&self) -> Option<Epoch> {
         let backups = self.jobs.0.running.values().filter(|job| matches!(job.follows, Some(Followed::All)));
         backups.map(|job| job.released.0).min()
@@ -214,7 +214,7 @@ impl State {
         self.following(index).map(|job| job.info.id)
     }
 
-    /// The epoch after which a job may have yet to read an index's changes. From cluster version 9.
+    /// The epoch after which a job may have yet to read an index's changes.
     pub(super) fn read_by_followers(&self, index: IndexId) -> Option<Epoch> {
         self.following(index).map(|job| job.released.0).min()
     }

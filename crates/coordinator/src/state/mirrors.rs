@@ -1,4 +1,4 @@
-//! Keeps the destination of a live reindex a *mirror* of its source, from cluster version 9.
+//! Keeps the destination of a live reindex a *mirror* of its source.
 //!
 //! It gets the settings that the source is given, and the fields that documents bring to that, and it gets no aliases. Gateways
 //! refuse clients' writes to it, and other changes of the source's mapping. They go by the catalog, and the check of their

@@ -561,3 +561,47 @@ fn reports_that_reach_a_member_before_its_roster_still_prove_how_far_the_log_had
     assert_eq!(quorum.take_proof(&Roster::default()), None);
     assert_eq!(quorum.take_proof(&cluster_with_an_alias().roster), Some(Epoch(75)));
 }
+
+/// Gateways compare the versions that they get from members of both builds.
+#[test]
+fn the_first_epoch_raises_the_catalogs_version_as_in_the_last_release() {
+    let mut state = State::default();
+    Arc::make_mut(&mut state.roster).set_cluster_version(Supported::BUILD.oldest);
+    state.note_cluster_version();
+    assert_eq!(state.catalog.version, 2);
+}
+
+/// As if the epochs so far had been of a version that is no longer served.
+fn pass_for_upgraded(state: &mut State) {
+    Arc::make_mut(&mut state.catalog).first_epochs.0 = vec![(state.sealed.next(), state.roster.cluster_version)];
+}
+
+#[test]
+fn leftovers_last_until_the_horizon_has_passed_the_upgrade_and_its_pins_and_conversions_have_ended() {
+    use crate::Leftover::{Commands, Conversions, Pins};
+    let mut state = cluster();
+    let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, opening(None, Duration::from_secs(3600))).outcome else {
+        panic!()
+    };
+    assert_eq!(state.leftovers(), [], "a cluster that has never been upgraded has none");
+
+    pass_for_upgraded(&mut state);
+    let conversion = epochal_model::Conversion { done: 0, end: 1, since: state.sealed };
+    Arc::make_mut(&mut state.catalog).conversions.0.insert(INDEX, conversion);
+    assert_eq!(state.leftovers(), [Pins(1), Conversions(vec!["things".into()]), Commands]);
+    Arc::make_mut(&mut state.catalog).conversions.0.clear();
+    decide(&mut state, 2, Intent::ClosePin(pin));
+    state.horizon = state.sealed;
+    assert_eq!(state.leftovers(), []);
+}
+
+#[test]
+fn a_later_scroll_is_a_leftover_only_if_it_has_inherited_its_slices() {
+    for (token, count) in [(0x100, 0), (0x118, 1), (0x119, 0)] {
+        let mut state = cluster();
+        pass_for_upgraded(&mut state);
+        let (keep_alive, now) = (Duration::from_secs(60), WallTime(0));
+        decide(&mut state, 1, Intent::OpenScroll { keep_alive, token, now, holder: Since(None) }).outcome.unwrap();
+        assert_eq!(state.catalog.leftovers().len(), count);
+    }
+}

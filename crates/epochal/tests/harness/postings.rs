@@ -25,7 +25,7 @@ pub fn assert_all_can_be_removed(
         let patch = match document["_index"].as_str() {
             Some("shop") => json!({"title": "Pine ¼ bench", "sku": "ZZ-¾-9", "price": 1}),
             Some("offers") => json!({"title": "pine", "tag": "sold"}),
-            Some("notes") => json!({"text": "pine"}),
+            Some("notes" | "stalls") => json!({"text": "pine"}),
             _ => json!({"message": "pine"}),
         };
         Some(json!({"doc": patch}))

@@ -21,14 +21,15 @@ fn prepare(client: &Client, dir: &Path) -> Output {
 /// Does all that the refusals say, while the last release runs in a node's or a cluster's directory.
 pub fn clear_leftovers(client: &Client, dir: &Path) {
     client.delete("/_search/point_in_time/_all").ok();
-    client.delete("/_search/scroll/_all");
-    // The first epoch of a version begins the conversions.
-    client.delete("/_template/none");
-    wait_until("the conversions have ended", || {
-        let status = client.get("/_epochal/status").ok();
-        status["has_all_shards"] != false && status["conversion"]["indexes"] == json!([])
-    });
-    stdout(prepare(client, dir));
+    loop {
+        let output = prepare(client, dir);
+        if output.status.success() {
+            return;
+        }
+        assert_refused(output, "the conversion of [");
+        let converting = || client.get("/_epochal/status").ok()["conversion"]["indexes"].take();
+        wait_until("the conversions have ended", || converting() == json!([]));
+    }
 }
 
 /// Leaves the server running this build, at the last release's version.
@@ -49,7 +50,8 @@ fn finish_with_the_last_release(server: &mut Server) {
 fn refusal_of(server: &mut Server) -> String {
     server.kill();
     let before = files(&server.data());
-    let output = epochal().args(["serve", "--port", "0", "--dir"]).arg(server.data()).output().unwrap();
+    let port = server.client().url.rsplit(':').next().unwrap().to_owned();
+    let output = epochal().args(["serve", "--port", &port, "--dir"]).arg(server.data()).output().unwrap();
     assert_refused(output.clone(), CURE);
     assert!(files(&server.data()) == before, "a refused directory was changed");
     server.restart();

@@ -107,7 +107,7 @@ pub enum Kind {
     /// version 8 on, the frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
     Progress,
     Introduction,
-    /// A request with [`MaxReply::Small`](super::MaxReply::Small). This and the next two are sent from cluster version 8 on.
+    /// A request with [`MaxReply::Small`](super::MaxReply::Small). This and the next two are sent.
     RequestForSmall,
     /// One with [`MaxReply::Page`](super::MaxReply::Page).
     RequestForPage,

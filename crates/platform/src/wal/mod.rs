@@ -82,7 +82,7 @@ impl Wal {
         Wal(Arc::new(Shared { dir, file_bytes, appending, trimming, files: Mutex::new(files), packer }))
     }
 
-    /// Says whether the records that are appended from now on are to be compressed. Not before cluster version 8.
+    /// Says whether the records that are appended from now on are to be compressed.
     pub fn pack(&self, is_wanted: bool) {
         let mut packer = self.0.packer.lock();
         *packer = is_wanted.then(|| packer.take().unwrap_or_default());

@@ -4,6 +4,7 @@ use super::*;
 use crate::home::{Home, Verdict};
 use crate::keeper::lineage::Lineage;
 use crate::messages::DigestReport;
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Allotment, Remains};
 use epochal_model::{
     Grouping, Index, Layout, LogTime, NodeId, ReplicaSet, Schema, SourceFilter, UnknownFields, cost::Grant,
@@ -42,7 +43,7 @@ fn record(source: &'static str) -> Bytes {
     };
     let batch = SealedBatch { id: ProposalId { gateway: 1, number: 1 }, partitions: vec![ID], skipped: Vec::new() };
     let sealed = Sealed {
-        head: EpochHead { epoch: EPOCH, ..EpochHead::default() },
+        head: EpochHead { epoch: EPOCH, cluster_version: Since(ClusterVersion::NEWEST), ..EpochHead::default() },
         batches: vec![batch],
         indexes: vec![Arc::new(index)],
         allotments: vec![Allotment { index: INDEX, partition: ID, first: 0 }],
@@ -127,7 +128,13 @@ fn a_replica_that_hears_no_peer_does_not_serve_what_was_spoilt_before_it_was_log
 async fn go_on(partition: &Partition, end: u64) {
     for epoch in partition.replica.store.applied().0.next().0..end {
         let (horizon, time) = (Epoch(epoch - 1), LogTime(100 * epoch));
-        let head = EpochHead { epoch: Epoch(epoch), horizon, time, ..EpochHead::default() };
+        let head = EpochHead {
+            epoch: Epoch(epoch),
+            horizon,
+            time,
+            cluster_version: Since(ClusterVersion::NEWEST),
+            ..EpochHead::default()
+        };
         let sealed = Sealed { head, ..Sealed::default() };
         let record = encode(&Record::<Bytes> { sealed, slices: Vec::new(), parcels: Vec::new() });
         if partition.apply(&record, u64::MAX).is_err() {

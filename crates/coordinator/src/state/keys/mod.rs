@@ -128,10 +128,6 @@ pub(super) fn reused() -> Error {
 impl Keys {
     /// What a request is told if its key is taken.
     pub fn find(&self, wanted: IdempotencyKey) -> Option<Repeat> {
-        // Version 6 knows neither owners nor second tries.
-        if wanted.owner.0.is_none() {
-            return self.find_try(wanted);
-        }
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
         let applied_by = |key| self.find_try(key).filter(|it| matches!(it, Repeat::Of(..)));
         self.find_try(wanted).or_else(|| wanted.of_later_tries().find_map(applied_by))

@@ -63,14 +63,6 @@ fn check_that_a_key_lasts_as_long_as(later_try: fn(IdempotencyKey) -> Idempotenc
 }
 
 #[test]
-fn a_key_of_version_6_is_not_taken_for_that_of_a_second_try() {
-    let mut state = cluster();
-    let key = IdempotencyKey { owner: Since(None), ..IdempotencyKey::new(b"k", &[b"oak"]) };
-    state.keys.claim(key.for_second_try(), Epoch(1), state.time());
-    assert!(state.keys.find(key).is_none(), "a member of the last release would apply this write");
-}
-
-#[test]
 fn a_key_from_before_owners_still_answers_its_retry_and_refuses_another_body() {
     let mut state = cluster();
     let key = |body: &[u8]| IdempotencyKey::new(b"k", &[body]).of(7);
