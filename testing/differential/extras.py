@@ -1,4 +1,4 @@
-"""Random searches with what came with cluster version 8, and of several indexes. Both are mixed with all of searches.py."""
+"""Random searches with what came with release 0.8, and of several indexes. Both are mixed with all of searches.py."""
 
 import base64
 import json

@@ -8,16 +8,16 @@ use std::fmt;
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
-    /// The first that a cluster can be upgraded from. Data of an earlier one is brought over by a backup.
+    /// The first that a cluster can be upgraded from, by way of later releases. Data of an earlier one is brought over by a backup.
     pub const FIRST: ClusterVersion = ClusterVersion(5);
     /// An epoch's head names the version by whose rules it is applied, a cluster holds fewer indexes, gateways have relays,
     /// and members announce epochs.
     pub const V6: ClusterVersion = ClusterVersion(6);
-    /// The messages, formats and rules that it took to mend the bugs of version 6. `docs/upgrading.md` lists them.
+    /// The messages, formats and rules that it took to mend the bugs of version 6.
     pub const V7: ClusterVersion = ClusterVersion(7);
-    /// Scripts, tasks, the feed of changes, snapshots and covering lists. `docs/upgrading.md` has the whole list.
+    /// Scripts, tasks, the feed of changes, snapshots and covering lists.
     pub const V8: ClusterVersion = ClusterVersion(8);
-    /// The messages, formats and rules that it takes to mend the bugs of version 8. `docs/upgrading.md` lists them.
+    /// The messages, formats and rules that it took to mend the bugs of version 8.
     pub const V9: ClusterVersion = ClusterVersion(9);
     /// The messages, formats and rules of release 0.10. `docs/upgrading.md` lists them.
     pub const V10: ClusterVersion = ClusterVersion(10);

@@ -31,7 +31,7 @@ fn mention() -> Regex {
     let patterns = [
         format!(r"ClusterVersion(::V|\()({past})\b"),
         format!(r"cluster_version(\.0)+ *[<>=!]=? *({past})\b"),
-        format!(r"(?i)(version|_at|_of|before|since|_v)_?({past})(\b|_)"),
+        format!(r"(?i)(version|_at|_of|before|since)_?v?({past})(\b|_)"),
         format!(r"(?i)\b(cluster|from|before|since|at) version ({retired})\b"),
         r"[<>=!]=? *(\w+::)*ClusterVersion::FIRST|AnalysisRules::V7|[<>]=? *AnalysisRules::V8".into(),
     ];

@@ -9,7 +9,7 @@
 //! Lists can fork, since claims cross, and a peer whose disk fails forgets those that it has granted. **Where they have forked, each seat on which they
 //! differ goes to nobody,** and is claimed anew. So no list ever pairs two tenures whose holders recovered unaware of each other.
 //!
-//! A process that began before cluster version 9 has tenure zero. `testing/spec/src/succession.rs` is the model.
+//! A process of the last release may have tenure zero. `testing/spec/src/succession.rs` is the model.
 
 use serde::{Deserialize, Serialize};
 

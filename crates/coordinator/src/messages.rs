@@ -98,8 +98,7 @@ pub(crate) struct HoldRenewal {
     pub keep_alive: Duration,
 }
 
-/// Asks a member whether it has got to this epoch, and holds no renewal of a pin that was overdue by then. It is sent
-/// from version 7 on.
+/// Asks a member whether it has got to this epoch, and holds no renewal of a pin that was overdue by then.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmExpiry(pub Epoch);
 
@@ -197,8 +196,7 @@ pub(crate) struct ReadAttachment {
     pub epoch: Epoch,
 }
 
-/// Asks for one job, or for all that are running. The answer is `None` if the member does not get to the epoch soon. It is
-/// sent from version 8 on.
+/// Asks for one job, or for all that are running. The answer is `None` if the member does not get to the epoch soon.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadJobs(pub Option<JobId>, pub Epoch);
 
@@ -234,7 +232,7 @@ pub struct ReadWatermark {
     pub notice: Since<6, Duration>,
     /// Whether a newer catalog may lack what the asker's has too.
     pub may_omit: Since<7, bool>,
-    /// Unused. Builds of version 7 end idempotency keys sooner by it.
+    /// Unused.
     pub expired: Since<7, Epoch>,
 }
 

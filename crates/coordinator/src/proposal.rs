@@ -147,7 +147,7 @@ pub enum Intent {
     },
     /// Forget the index templates of these names.
     DeleteTemplates(TemplateKind, Vec<String>),
-    /// From cluster version 7, a client's [`Intent::OpenPin`].
+    /// A client's [`Intent::OpenPin`].
     OpenPointInTime {
         /// Its index.
         index: String,
@@ -373,7 +373,7 @@ pub struct Sealed {
 /// under the same numbers, and only this tells them apart.
 pub type Fingerprint = u64;
 
-/// Ties an epoch to the one before. Epochs from before cluster version 7 have no fingerprint.
+/// Ties an epoch to the one before. Those of the oldest releases have no fingerprint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fingerprints {
     /// That of the epoch before.

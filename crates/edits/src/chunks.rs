@@ -1,6 +1,6 @@
 //! Applies a large epoch's writes on several threads, with the same outcome as on one.
 //!
-//! From cluster version 8, many writes to one index are cut into *chunks*. Each has its own seqs, rows and feeds, as if it
+//! Many writes to one index are cut into *chunks*. Each has its own seqs, rows and feeds, as if it
 //! were a partition of its own, and has all the writes to its documents. The cut depends on the record alone. By the rule,
 //! chunks are applied one after another, and share nothing but the epoch's [`Budget`].
 //!

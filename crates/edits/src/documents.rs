@@ -76,10 +76,9 @@ impl Version<'_> {
 /// The seq by which groups break a version's ties and score it at random, if that is not its row's.
 #[derive(Clone, Copy)]
 pub(crate) enum KeptSeq {
-    /// From cluster version 7, it is what the groups went by before. That is the stamp's, unless version 6 had reissued the
-    /// document, or version 8 had mirrored it.
+    /// What the groups went by before. That is the stamp's, unless an old release had reissued or mirrored the document.
     Reissued(Seq),
-    /// From cluster version 9, a live reindex gives it the stamp's.
+    /// A live reindex gives it the stamp's.
     Mirrored(Seq),
 }
 

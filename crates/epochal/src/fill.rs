@@ -98,7 +98,7 @@ impl Job {
         phase: FillPhase,
     ) -> Result<OwnIndex> {
         let own = self.index(name);
-        // A backup from cluster version 6 may have those of other restores.
+        // An old backup may have those of other restores.
         aliases.retain(|alias, _| !Alias::is_of_a_restore(alias));
         definition["fill"] = json!({"token": own.token.to_string(), "phase": phase.name(), "aliases": aliases});
         let path = format!("/{}?ignore_templates", segment(name));

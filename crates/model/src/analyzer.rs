@@ -371,8 +371,7 @@ pub enum WordEdit {
     Stem(Stemmer),
     /// Changes nothing.
     Keep,
-    /// Protects from stemmers the words that a regular expression matches, which is anchored at both ends. This and all
-    /// that follow are from cluster version 8.
+    /// Protects from stemmers the words that a regular expression matches, which is anchored at both ends.
     ProtectMatches(String),
     /// Drops all but these words.
     KeepOnly(WordSet),

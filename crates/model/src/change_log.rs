@@ -10,7 +10,7 @@ use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// One write that has created, updated or deleted a document. From cluster version 9 it may also be a delete that has
+/// One write that has created, updated or deleted a document. It may also be a delete that has
 /// [found none](Change::NotFound), since a copy must remember its version too.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DocumentChange {

@@ -64,8 +64,8 @@ pub enum Query {
     PhraseBound(PhraseBound),
     /// See [`Nested`].
     Nested(Arc<Nested>),
-    /// What the engine makes of a phrase, to find it by positions: those in the records of nested objects, or from cluster
-    /// version 8 those in rows. It matches no version without them.
+    /// What the engine makes of a phrase, to find it by positions: those in the records of nested objects, or those
+    /// in rows. It matches no version without them.
     WeighedPhrase(Box<WeighedPhrase>),
     /// The versions that have no [positions](crate::PositionCode), with score 1. The engine makes it.
     WithoutPositions,
@@ -158,8 +158,7 @@ pub struct Weight {
 /// Stands for the likest words that documents have, and among equals the first. *Likeness* is 1 less the edits for
 /// each character of the shorter word. Each word scores as if it were the commonest of them, times its likeness.
 ///
-/// In a keyword that has only `doc_values`, it matches every value that is near enough, with score 1. An older node than
-/// those of cluster version 7 cannot try that.
+/// In a keyword that has only `doc_values`, it matches every value that is near enough, with score 1.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fuzzy {
     /// A text or a keyword.

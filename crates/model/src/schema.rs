@@ -202,8 +202,8 @@ impl ColumnId {
     pub const MARKS: ColumnId = ColumnId(u16::MAX);
     /// No row has a value in this one.
     pub const EMPTY: ColumnId = ColumnId(u16::MAX - 1);
-    /// In a group, the seq that a reissued version goes on being known by: its `_seq_no`, or what a reissue at cluster
-    /// version 6 has made of that. Any other version is known by its own.
+    /// In a group, the seq that a reissued version goes on being known by: its `_seq_no`, or what a reissue by
+    /// release 0.6 has made of that. Any other version is known by its own.
     pub const SEQ_NO: ColumnId = ColumnId(u16::MAX - 2);
 }
 
@@ -381,11 +381,9 @@ pub enum FieldOption {
     NullValue(String),
     /// It is an object with `"enabled": false`, which may hold anything, and of which nothing is indexed.
     Disabled,
-    /// An empty string gets the `null_value` too. The coordinator gives this to numbers once the cluster is at version 7,
-    /// since an older node leaves it out.
+    /// An empty string gets the `null_value` too. The coordinator gives this to numbers.
     EmptyIsNull,
-    /// A disabled object may also be written as dotted keys, such as `raw.colour`. Likewise given from version 7 on,
-    /// since an older node refuses them.
+    /// A disabled object may also be written as dotted keys, such as `raw.colour`.
     TakesDottedKeys,
     /// Its type, if its kind does not say it.
     Variety(Variety),
@@ -416,7 +414,7 @@ pub enum FieldOption {
     /// A text's length is the number of its distinct words. The coordinator gives this to a field that is made with
     /// `NoFrequencies`. One that gets that later cannot have it, since its stored lengths must be taken back as they were added.
     CountsDistinctWords,
-    /// The shingles of documents follow each reading, as those of searches do. Likewise given to new fields from version 9 on.
+    /// The shingles of documents follow each reading, as those of searches do. Every new field gets this.
     FollowsReadings,
     /// A point may be an object with a `geohash`, and with `IgnoreMalformed` its coordinates wrap round the world. Likewise given.
     WrapsPoints,

@@ -14,8 +14,8 @@
 //! placement is forgotten, any group can tell who has the term, and a filter on it takes no step.
 //!
 //! A mark costs a bit in every row of every group, and most hot keywords are only ever written. So once an index knows
-//! of some keyword that searches filter on, other keywords get no mark until the same is known of them. From cluster
-//! version 8 on, words get none either, since the lists of other words cover them.
+//! of some keyword that searches filter on, other keywords get no mark until the same is known of them. Words get
+//! none either, since the lists of other words cover them.
 
 use crate::{Seq, Term};
 use serde::{Deserialize, Serialize};

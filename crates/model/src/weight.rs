@@ -1,7 +1,7 @@
 //! What a mapping weighs: about the bytes that it takes to hold, send and decode.
 //!
-//! The coordinator refuses mappings by their weight, so these numbers are rules of
-//! cluster version 7. Only what a client defined counts, and not how it came about, so that a restored index weighs
+//! The coordinator refuses mappings by their weight, so these numbers are rules of the
+//! cluster version. Only what a client defined counts, and not how it came about, so that a restored index weighs
 //! what the original did.
 
 use crate::{

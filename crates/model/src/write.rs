@@ -293,7 +293,7 @@ pub struct IdempotencyKey {
     pub key: u128,
     /// A hash of what the request asks for.
     pub body: u64,
-    /// Stands for the API key that it came with, or is 0 without one. `None` before version 7.
+    /// Stands for the API key that it came with, or is 0 without one. `None` in the oldest receipts.
     /// It says whose room a receipt takes up, and no more.
     pub owner: Since<7, Option<u64>>,
     /// Which of its earlier uses count.
@@ -307,7 +307,7 @@ pub struct IdempotencyKey {
 pub struct Application(pub u32);
 
 impl Application {
-    /// That of a request before version 8, or at a gateway whose API keys name no application.
+    /// That of a request at a gateway whose API keys name no application.
     pub const UNKNOWN: Application = Application(0);
 
     /// The name of the application that the keys of a gateway's file belong to, unless they name another.
@@ -328,8 +328,8 @@ impl Application {
 /// For how long an [`IdempotencyKey`] is remembered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyLife {
-    /// For some ten minutes of log time, which stands still in an outage. Only uses after this epoch count. This build
-    /// always sends 0, but the log may hold other epochs from gateways of version 7.
+    /// For some ten minutes of log time, which stands still in an outage. Only uses after this epoch count. Gateways
+    /// always send 0.
     After(Epoch),
     /// For as long as the bookmark of a request by a query stays at one step. It cannot be used at any other time.
     OfStep {

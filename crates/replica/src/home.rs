@@ -203,7 +203,7 @@ fn a_full_disk_keeps_no_replica_from_opening_or_from_giving_up_a_damaged_log() {
     epochal_platform::sim::World::run(0, |world| async move {
         let machine = world.machine("a");
         let host = machine.boot();
-        // As cluster version 6 leaves it.
+        // As release 0.6 leaves it.
         let root = host.dir().subdir("group-0").unwrap();
         let [log, ..] = ["log", "store", "staging", "copy"].map(|name| root.subdir(name).unwrap());
         log.save("damaged", &0).unwrap();

@@ -69,7 +69,7 @@ impl Catalog {
         indexes
     }
 
-    /// Each fill's index and phase, and its first epoch unless it is abandoned. It includes the aliases of version 7.
+    /// Each fill's index and phase, and its first epoch unless it is abandoned.
     fn phases_at(&self, epoch: Epoch) -> impl Iterator<Item = (IndexId, FillPhase, Option<Epoch>)> {
         self.entries.iter().flat_map(move |entry| {
             entry.fills_at(epoch).map(|span| (entry.index.id, span.fill.phase, span.fill.token.and(Some(span.began))))

@@ -75,7 +75,7 @@ pub struct Catalog {
     pub(crate) former_scripts: Since<9, Arc<Vec<FormerScript>>>,
     /// Oldest first.
     pub(crate) switches: Since<9, Vec<Switched>>,
-    /// Those indexes from before cluster version 9 whose scrolls are sliced by the id by now, as those of later ones are.
+    /// Those indexes from older releases whose scrolls are sliced by the id by now, as those of later ones are.
     pub(crate) sliced_by_id: Since<9, Arc<std::collections::BTreeSet<IndexId>>>,
 }
 

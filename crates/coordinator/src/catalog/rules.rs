@@ -79,7 +79,7 @@ impl Catalog {
             .is_some_and(|entry| target.rules > entry.other_rules.0 && entry.index.schema.may_add_fields())
     }
 
-    /// Whether a mapping has grown or got other rules after a recent epoch. Before version 7, only growth shows.
+    /// Whether a mapping has grown or got other rules after a recent epoch.
     pub fn has_changed_since(&self, id: IndexId, epoch: Epoch) -> bool {
         self.entry(id).is_some_and(|entry| {
             let has_new_rules = entry.former_rules.0.last().is_some_and(|rules| rules.until > epoch);

@@ -17,7 +17,7 @@ pub(crate) struct FormerScript {
 }
 
 impl Catalog {
-    /// The stored scripts of an epoch. Changes from before cluster version 9 are not undone.
+    /// The stored scripts of an epoch.
     pub fn scripts_at(&self, epoch: Epoch) -> StoredScripts {
         let mut scripts = StoredScripts::clone(&self.scripts.0);
         for FormerScript { id, source, .. } in self.former_scripts.0.iter().rev().take_while(|it| it.until > epoch) {

@@ -28,7 +28,7 @@ pub enum Room {
 pub struct SpaceReport(u64);
 
 impl SpaceReport {
-    /// The numbers stand for each kind in turn. A build of version 6 reads `Exhausted` as `Short`, and writes either.
+    /// The numbers stand for each kind in turn.
     pub fn room(self) -> Room {
         use Room::*;
         [Enough, NotForAReplica, Short, Enough, NotForAReplica, Exhausted][(self.0 % 6) as usize]

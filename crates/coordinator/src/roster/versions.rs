@@ -1,7 +1,7 @@
 //! The cluster version, and the nodes' part in raising it.
 //!
 //! ```text
-//!   at 7, with builds of 7  --restart each node-->  at 7, with builds of 7 and 8  --finish-->  at 8
+//!   at N, with old builds   --restart each node-->  at N, with old and new builds --finish-->  at N + 1
 //!                           <------go back--------
 //! ```
 //!

@@ -196,7 +196,6 @@ impl Coordinator {
             (_, Operation::Change(Change::Order(_))) => Answer::NotTaken,
             (Some(leader), operation) if leader == self.me => self.grant(operation).await,
             (Some(leader), operation) if forwarded.is_none() => {
-                // A leader of version 7 that has restarted takes this for proof that its log lacks nothing which the replicas have.
                 let progress = *self.ledger.progress.borrow();
                 let forwarded = Some(if progress.remembers_all() { progress.watermark } else { Epoch(0) });
                 let request = LeaderRequest { operation, forwarded };

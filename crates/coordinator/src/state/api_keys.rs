@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// only then claim an idempotency key.
 const AFTERLIFE: Duration = KEY_TTL.saturating_add(Duration::from_secs(61 * 60));
 
-/// The applications of added keys, by their numbers. Before cluster version 9 it is empty.
+/// The applications of added keys, by their numbers.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct AddedApplications(BTreeMap<Application, AddedApplication>);
 

@@ -223,7 +223,7 @@ impl State {
                 // Writes of documents draw on the same keys.
                 match self.keys.claim(key, self.sealed, now) {
                     Some(Repeat::Refused(error)) => return Err(error),
-                    // Its first copy may have come at version 6, which keeps no receipts.
+                    // Its first copy may have left no receipt.
                     Some(Repeat::Of(first, _)) => check = self.catalog.check_deletes_nothing_newer(&intent, first),
                     None => {}
                 }

@@ -100,7 +100,7 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     let Contents { partitions, mut indexes, templates, scripts } = gateways.ask("GET", pin, "")?;
     let mut shares = Vec::new();
     for (number, (name, index)) in indexes.iter_mut().enumerate() {
-        // A cluster of version 6, which can still be backed up, does not say so, but shows the alias that does.
+        // A cluster of release 0.6, which can still be backed up, does not say so, but shows the alias that does.
         let mut aliases = index.definition["aliases"].as_object().into_iter().flatten();
         index.is_unfinished |= aliases.any(|(name, options)| {
             Alias::new(name.clone(), options["is_write_index"].as_bool())

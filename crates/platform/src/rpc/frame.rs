@@ -103,8 +103,8 @@ pub enum Kind {
     Failed,
     Ping,
     Pong,
-    /// A request is getting on. Either it is long and still arriving, and a ping would be stuck behind it. Or, from cluster
-    /// version 8 on, the frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
+    /// A request is getting on. Either it is long and still arriving, and a ping would be stuck behind it. Or the
+    /// frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
     Progress,
     Introduction,
     /// A request with [`MaxReply::Small`](super::MaxReply::Small). This and the next two are sent.

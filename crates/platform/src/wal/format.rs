@@ -4,7 +4,7 @@
 //! file:    header, then records and seals, and in the last file perhaps zeros
 //! header:  an envelope around the number of the file's first record: u64
 //! record:  length: u32   | checksum: u64 | bytes
-//! packed:  length: u32   | checksum with every bit inverted | a Zstandard frame of the bytes; from cluster version 8
+//! packed:  length: u32   | checksum with every bit inverted | a Zstandard frame of the bytes
 //! seal:    "SEAL"        | checksum: u64                                  (little-endian)
 //! ```
 //!

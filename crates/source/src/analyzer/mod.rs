@@ -184,8 +184,7 @@ impl<'a> Analyzer<'a> {
         self.shingles == 0 && matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
     }
 
-    /// Whether before cluster version 8 it could be used for searches only.
-    pub fn has_synonyms(self) -> bool {
+    fn has_synonyms(self) -> bool {
         self.filters.iter().any(WordFilter::is_synonyms)
     }
 

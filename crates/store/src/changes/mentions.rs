@@ -1,7 +1,7 @@
 //! The terms of some changes, while they are being written.
 //!
 //! Nothing is looked up: each mention is only appended. Those of a term are brought together at the end, by
-//! [striping](super::striped) or, in the layout of cluster version 7, by one sort of plain integers.
+//! [striping](super::striped) or, in a small feed, by one sort of plain integers.
 
 use crate::RowId;
 use epochal_model::{Head, Headed};

@@ -46,9 +46,7 @@ use mentions::{Mention, Mentions};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 const VERSION: u8 = 2;
-/// Not written before cluster version 7.
 const WIDE_ROW: u8 = 3;
-/// Not written before cluster version 8.
 const WITH_TEXTS: u8 = 4;
 /// Nor is this. It has texts too, and its terms are [`striped`].
 const FEED: u8 = 5;
@@ -181,7 +179,7 @@ impl ChangeWriter {
     }
 
     /// The same for a group. If terms have been mentioned so many times, that is in a layout which takes more bytes and far less
-    /// work than sorting them. That must not happen before cluster version 8.
+    /// work than sorting them.
     pub fn finish_as_feed(self, striped_from: usize) -> Bytes {
         if self.terms.len() >= striped_from { self.finish_as(FEED) } else { self.finish() }
     }

@@ -1,4 +1,4 @@
-//! The terms of a large feed from cluster version 8 on: in no order but that of a memtable's stripes.
+//! The terms of a large feed: in no order but that of a memtable's stripes.
 //!
 //! To sort and front-code terms, and for a group to undo that and sort them by stripe, was a fifth of applying an edit. This
 //! layout takes more bytes, but is written and read by a few short loops that hardly branch.

@@ -18,7 +18,7 @@ const MAX_STRIPES: usize = STRIPES;
 const STRIPE_BITS: u32 = MAX_STRIPES.ilog2();
 /// A stripe takes some kilobytes however empty it is, and a node may hold thousands of small memtables.
 pub const MIN_TERMS_PER_STRIPE: usize = 512;
-/// Sorting terms by their stripes, as those of cluster version 7 need, copies them. So many take some 30 MB.
+/// Sorting terms by their stripes, as those of a small feed need, copies them. So many take some 30 MB.
 const MAX_TERMS_COPIED: usize = 512 << 10;
 
 pub struct Stripes {

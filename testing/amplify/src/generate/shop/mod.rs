@@ -1,4 +1,4 @@
-//! The part of a case that uses what came with cluster version 8, on an index of its own.
+//! The part of a case that uses what came with release 0.8, on an index of its own.
 
 mod index;
 mod jobs;
