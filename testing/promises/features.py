@@ -32,16 +32,16 @@ def workload(rest, waits=True):
     return register
 
 
+def play(client, check, tell):
+    with contextlib.suppress(Unsure):
+        tell(stage := Stage(client, check))
+    for path in stage.leftovers:
+        client.insist("admin", "DELETE", path, timeout=15)
+
+
 def story(check, rest):
     """A workload that is told as an episode."""
-    def register(tell):
-        def step(client):
-            with contextlib.suppress(Unsure):
-                tell(stage := Stage(client, check))
-            for path in stage.leftovers:
-                client.insist("admin", "DELETE", path, timeout=15)
-        return workload(rest)(step)
-    return register
+    return lambda tell: workload(rest)(lambda client: play(client, check, tell))
 
 
 def wordy(client, number):
@@ -242,6 +242,73 @@ def the_market_is_restored(stage):
         path, epoch = f"{snapshot}/_restore", await_task(stage, start, {"snapshot": {"state": "SUCCESS"}})["snapshot"]["epoch"]
     await_task(stage, start_task(stage, "POST", f"{path}?requests_per_second=200", body), {"snapshot": {"epoch": epoch}}, meanwhile=look)
     look(is_due=True, least=least)
+
+
+# What holds from cluster version 10 on. One client tells these stories by turns.
+
+def excluded_fields_are_hidden(stage):
+    definition = mapping(title={"type": "text"}, note={"type": "text"}, cost=LONG)
+    definition["mappings"]["_source"] = {"excludes": ["note", "cost"]}
+    index = stage.create(1, definition, {"1": {"title": "oak", "note": "oak veneer", "cost": 7}})
+    stage.write("POST", f"/{index}/_update/1", {"doc": {"title": "oak table"}}, **stage.expect(result="updated"))
+    body = {"query": {"bool": {"must": [{"match": {"note": "oak"}}, {"term": {"cost": 7}}]}}, "_source": True, "fields": ["*"],
+            "highlight": {"fields": {"note": {}}}, "script_fields": {"seen": {"script": "params._source.containsKey('cost')"}}}
+    hit = {"_source": {"title": "oak table"}, "highlight": None, "fields": {"title": ["oak table"], "note": None, "cost": None, "seen": [False]}}
+    stage.read("POST", f"/{index}/_search", body, **stage.expect(hits={"hits": [hit]}))
+
+
+def indexes_share_their_statistics(stage):
+    """Of 20 titles of two words, 11 have "oak"."""
+    def rounded(answer):
+        return {**answer, "scores": sorted({round(hit["_score"], 4) for hit in answer["hits"]["hits"]})}
+
+    for wood in ("oak", "pine"):
+        stage.create(wood, mapping(title={"type": "text"}), {str(n): {"title": f"{wood} chair" if n else "oak table"} for n in range(10)})
+    stage.read("POST", f"/{stage.name}-*/_search?search_type=dfs_query_then_fetch", {"query": {"match": {"title": "oak"}}, "size": 20},
+               keep_answer=rounded, **stage.expect(scores=[round(math.log(1 + 9.5 / 11.5) / 2.2, 4)]))
+
+
+def an_alias_is_excluded(stage):
+    stage.create(1, {**mapping(n=LONG), "aliases": {f"{stage.name}-few": {"filter": {"term": {"n": 0}}}}}, {str(n): {"n": n} for n in range(3)})
+    stage.count(f"{stage.name}-*,-{stage.name}-few", 3)
+
+
+def a_write_has_a_conditional_header(stage):
+    index = stage.create(1, mapping(n=LONG), {"1": {"n": 1}})
+    stage.write("PUT", f"/{index}/_doc/1", {"n": 2}, headers={"If-None-Match": "*"}, **stage.expect(400))
+    stage.count(index, 1, n=1)
+
+
+def indexes_are_deleted_by_a_pattern(stage):
+    def count(twin):
+        twin.call("episode read", "GET", f"/{pattern}/_count", reads=True, check=stage.check, never={"status": 200, "answer": {"count": 1}})
+        time.sleep(0.01)
+
+    def delete():
+        if not is_definite(stage.client.insist("admin", "DELETE", f"/{pattern}", key=key, **stage.expect(acknowledged=True))):
+            raise Unsure
+
+    pattern, key = f"{stage.name}-*", f"key-{stage.client.unique()}"
+    for suffix in (1, 2):
+        stage.create(suffix, mapping(n=LONG), {"1": {"n": 1}})
+    with stage.beside(count):
+        delete()
+    stage.count(pattern, 0)
+    stage.create(3, mapping(n=LONG), {"1": {"n": 1}})
+    delete()
+    stage.count(pattern, 1)
+
+
+STORIES_OF_VERSION_10 = itertools.cycle([
+    ("source-hidden", excluded_fields_are_hidden), ("shared-statistics", indexes_share_their_statistics), ("excluded-alias", an_alias_is_excluded),
+    ("conditional-headers", a_write_has_a_conditional_header), ("delete-by-pattern", indexes_are_deleted_by_a_pattern)])
+
+
+@workload(rest=0.5)
+def tell_a_story_of_version_10(client):
+    status = client.call("version", "GET", "/_epochal/status", keep_answer=lambda answer: {"cluster_version": answer["cluster_version"]})
+    if status["status"] == 200 and (status["answer"]["cluster_version"] or 0) >= 10:
+        play(client, *next(STORIES_OF_VERSION_10))
 
 
 # The judge.

@@ -67,7 +67,7 @@ def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> lis
         case "speculate":
             return both_parts("--speculate")
         case "upgrade":
-            return [check(suite, 330, "promises/check.py", "--upgrade-from", program_of(LAST_RELEASE))]
+            return [check(suite, 390, "promises/check.py", "--upgrade-from", program_of(LAST_RELEASE), "--seconds", "180")]
         case "checker":
             return [check(suite, 360, "checker/check.py", "--resize", "--huge", "2")]
         case "differential":
