@@ -16,8 +16,11 @@ def write(via, by, rounds):
         via.must("PUT", f"/shop/_doc/{id}", {"by": by})
 
 
-def stray(net, name):
+def stray(net, name, founder=None):
+    """The `founder` is an older program, which runs only until the disks are copied."""
+    program, net.binary = net.binary, founder or net.binary
     net.found(2)
+    net.binary = program
     originals, seeds = list(net.nodes.values()), net.seeds
     copies = [net.add(f"{node.name}-copy", node.roles, name=node.name) for node in originals]
     is_ahead, a = not os.environ.get("BEHIND"), net["a1"]

@@ -1,4 +1,6 @@
 """Three seeds on loopback that something else starts, as Kubernetes or systemd would, and that then lose all of their disks."""
+from pathlib import Path
+
 from rig import *
 
 ZONES = "abc"
@@ -18,9 +20,9 @@ class Nodes(Cluster):
     def nodes(self):
         return {zone + "1": {"url": "http://" + self.http(zone)} for zone in ZONES}
 
-    def run(self, words, environment={}):
+    def run(self, words, environment=None):
         with open(f"{self.dir}/log", "a") as log:
-            self.processes.append(subprocess.Popen([self.binary, *words], env={**os.environ, **environment}, stdout=log, stderr=log))
+            self.processes.append(subprocess.Popen([self.binary, *words], env={**os.environ, **(environment or {})}, stdout=log, stderr=log))
         return self.processes[-1]
 
     def stop(self):
@@ -30,7 +32,7 @@ class Nodes(Cluster):
 
     def lose_all_disks(self, start, after_founding=lambda: None):
         start()
-        assert until(self.takes_writes, 30), "the cluster was not founded: " + open(f"{self.dir}/log").read()[-1000:]
+        assert until(self.takes_writes, 30), "the cluster was not founded: " + Path(self.dir, "log").read_text()[-1000:]
         after_founding()
         self.stop()
         for zone in ZONES:
