@@ -1,7 +1,9 @@
 //! The leader restarts while some nodes' name for it leads to another machine, and may be elected again.
 
-use epochal_sim::Condition::AddressTaken;
+use epochal_sim::Condition::{self, AddressTaken, DiskFull, Down};
 use epochal_sim::{Shape, Simulation};
+use std::time::Duration;
+use tokio::time::sleep;
 
 /// Nodes are counted from the leader.
 fn play(seed: u64, by: usize, misled: &[usize]) {
@@ -25,5 +27,27 @@ fn writes_go_on_though_most_replicas_cannot_reach_a_restarted_leader() {
     for seed in 0..12 {
         play(seed, 6, &[0, 2, 4, 5]);
         play(seed, 2, &[1, 2, 4, 5, 6, 8]);
+    }
+}
+
+/// It has had a watermark before, and the replicas go on reporting to its successor.
+#[test]
+fn writes_go_on_though_a_replaced_machine_gets_its_seat_back_and_is_elected() {
+    for seed in 0..3 {
+        Simulation::run(seed, Shape::new(["gc dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let [survivor, absent, replaced] = [0, 2, 4].map(|node| (node + 2 * seed as usize) % 6);
+            let _absence = cluster.impose(&[absent], &[Down]);
+            sleep(Duration::from_secs(40)).await;
+            let aside = cluster.impose(&[replaced], &Condition::apart_from(&cluster.shape.except(&[replaced])));
+            let replacement = cluster.replace_alive(replaced);
+            sleep(Duration::from_secs(15)).await;
+            cluster.lift(aside);
+            cluster.rewire_successor(&[survivor], &[survivor]);
+            // So the replaced machine is the first to stand for election.
+            cluster.hold(&[survivor], &[DiskFull], Duration::from_secs(10)).await;
+            sleep(Duration::from_secs(5)).await;
+            simulation.client().write(survivor).await.unwrap();
+            cluster.keep_one_machine(replacement, false);
+        });
     }
 }

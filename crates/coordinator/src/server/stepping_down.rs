@@ -1,4 +1,4 @@
-//! Has a leader that has just restarted make way, if the replicas cannot reach it.
+//! Has a leader that has just restarted, or got its seat back, make way, if the replicas cannot reach it.
 //!
 //! It [may not seal](Reached::may_seal) before they have reported, while a member that has its watermark could.
 
@@ -15,13 +15,12 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(600);
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Coordinator {
-    /// Ends once this member has its watermark back.
     pub(super) async fn step_down_if_unreachable(self: Arc<Self>) {
         let progress = || *self.ledger.progress.borrow();
         // One whose log is short must go on leading, in order to say so.
         let lacks_reports = |at: Reached| !at.may_seal() && at.sealed >= at.seen_elsewhere && at.forked_by.is_none();
         let is_stuck = || self.leader() == Some(self.me) && lacks_reports(progress());
-        while !progress().remembers_all() {
+        loop {
             let was_stuck = is_stuck();
             sleep(REPORT_TIMEOUT).await;
             if was_stuck && is_stuck() && self.another_has_a_watermark(progress().sealed).await && is_stuck() {

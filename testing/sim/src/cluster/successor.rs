@@ -25,7 +25,7 @@ impl Successor {
 impl Cluster {
     /// Replaces a node under its own address by a machine with an empty disk, and leaves the first one running. Either may lack
     /// what the other has promised, so the node counts as one that has lost its disk until [`Cluster::keep_one_machine`].
-    pub(crate) fn replace_alive(&self, node: usize) -> Imposed {
+    pub fn replace_alive(&self, node: usize) -> Imposed {
         tracing::info!("node {node} is replaced, and goes on running");
         let machine = self.world.machine(&format!("new-{}", self.tamper(node).name()));
         machine.wipe();
@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     /// Has the address lead the `misled` to the first machine, and cuts the second off from some nodes.
-    pub(crate) fn rewire_successor(&self, misled: &[usize], cut_off: &[usize]) {
+    pub fn rewire_successor(&self, misled: &[usize], cut_off: &[usize]) {
         tracing::info!(
             "nodes {misled:?} are led to the replaced machine, and {cut_off:?} are cut off from its successor"
         );
@@ -50,7 +50,7 @@ impl Cluster {
     }
 
     /// Turns both machines off, and starts the node again with the disk of one.
-    pub(crate) fn keep_one_machine(&self, replaced: Imposed, is_successor: bool) {
+    pub fn keep_one_machine(&self, replaced: Imposed, is_successor: bool) {
         let Successor { node, machine, .. } = self.state.lock().successor.take().expect("a node has been replaced");
         tracing::info!("node {node} goes on with its {} disk", if is_successor { "new" } else { "old" });
         machine.kill();
