@@ -8,7 +8,7 @@ and 2.5 is searched and summed as 2. The same happens in an index that already h
 Promises: a field's type is the one that all its values fit (279), and a file of JSON with a fraction for a field of
 whole numbers is refused (280); docs/importing.md, Types.
 
-Cause: `profile` in `crates/epochal/src/import/file/documents.rs` drops the error of `serde_json`, which takes less JSON
+Cause: `profile` in `crates/epochal/src/import/file/json/fields.rs` drops the error of `serde_json`, which takes less JSON
 than the cluster does.
 
 Control: the same file with the whole emoji. Refusing the file passes.

@@ -1,6 +1,6 @@
 //! Where documents come from: each source gives them one by one, as JSON on a single line.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use std::fmt;
 use std::io::{BufRead, Read};
 
@@ -31,7 +31,7 @@ pub enum Place {
 }
 
 impl Record {
-    fn new(place: Place, fits: bool) -> Record {
+    pub fn new(place: Place, fits: bool) -> Record {
         Record { place, fault: (!fits).then(|| format!("it is longer than {} MB", MAX_RECORD_BYTES >> 20)) }
     }
 }
@@ -79,83 +79,4 @@ fn next_line(input: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<Op
         input.skip_until(b'\n')?;
     }
     Ok((length > 0).then_some(fits))
-}
-
-/// The items of one JSON array of any size. Only their ends are found here, so that a bad one does not stop the rest.
-pub struct Items<R> {
-    bytes: std::io::Bytes<R>,
-    number: u64,
-    is_closed: bool,
-}
-
-impl<R: BufRead> Items<R> {
-    pub fn new(input: R) -> Result<Items<R>> {
-        let mut items = Items { bytes: input.bytes(), number: 0, is_closed: false };
-        ensure!(items.skip_blanks()? == Some(b'['), "it does not begin with [, as a JSON array does");
-        Ok(items)
-    }
-
-    fn skip_blanks(&mut self) -> Result<Option<u8>> {
-        Ok(self.bytes.find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace)).transpose()?)
-    }
-
-    /// Reads through the comma or the bracket after an item, and tells whether the item fits.
-    fn read_item(&mut self, text: &mut Vec<u8>) -> Result<bool> {
-        let mut depth = 0_usize;
-        let mut is_in_string = false;
-        let mut is_escaped = false;
-        for byte in &mut self.bytes {
-            let mut byte = byte?;
-            match byte {
-                _ if is_escaped => is_escaped = false,
-                b'\\' if is_in_string => is_escaped = true,
-                b'"' => is_in_string = !is_in_string,
-                _ if is_in_string => {}
-                b',' | b']' if depth == 0 => {
-                    self.is_closed = byte == b']';
-                    return Ok(text.len() < MAX_RECORD_BYTES);
-                }
-                b'{' | b'[' => depth += 1,
-                b'}' | b']' => depth = depth.saturating_sub(1),
-                b'\n' | b'\r' => byte = b' ',
-                _ => {}
-            }
-            if text.len() < MAX_RECORD_BYTES {
-                text.push(byte);
-            }
-        }
-        bail!("the array is cut short in item {}", self.number)
-    }
-}
-
-impl<R: BufRead> Records for Items<R> {
-    fn next(&mut self, text: &mut Vec<u8>) -> Result<Option<Record>> {
-        if !self.is_closed {
-            self.number += 1;
-            let fits = self.read_item(text)?;
-            if !(self.is_closed && text.trim_ascii().is_empty()) {
-                return Ok(Some(Record::new(Place::Item(self.number), fits)));
-            }
-        }
-        ensure!(self.skip_blanks()?.is_none(), "there is more after the end of the array");
-        Ok(None)
-    }
-}
-
-#[test]
-fn an_array_is_cut_only_between_its_items() {
-    let items = |array: &str| {
-        let mut items = Items::new(array.as_bytes())?;
-        let mut texts = Vec::new();
-        let mut text = Vec::new();
-        while items.next(&mut text)?.is_some() {
-            texts.push(String::from_utf8(std::mem::take(&mut text))?);
-        }
-        anyhow::Ok(texts)
-    };
-    assert!(items(" [\n]\n").unwrap().is_empty());
-    assert_eq!(items("[{\"a\":\n[1,{}]},\"],\\\"\\\\\",7]").unwrap(), [r#"{"a": [1,{}]}"#, r#""],\"\\""#, "7"]);
-    for (array, fault) in [("{}", "begin"), ("[{},{", "cut short in item 2"), ("[{}] [{}]", "more after")] {
-        assert!(items(array).unwrap_err().to_string().contains(fault), "{array}");
-    }
 }

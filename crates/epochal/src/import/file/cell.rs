@@ -1,7 +1,7 @@
 //! Writes a cell of a table as a value of JSON.
 
 use super::date::{self, DateOrder};
-use super::number::{DecimalMark, Number};
+use super::number::{DecimalMark, Number, unguarded};
 use anyhow::{Context, Result, bail, ensure};
 
 /// How the cells of a column become values.
@@ -22,11 +22,7 @@ pub enum Conversion {
         /// A keyword indexes it too, so a whole number with leading zeros stays as it is spelled.
         keeps_zeros: bool,
     },
-    Date {
-        order: DateOrder,
-        /// By `--date-order`.
-        is_given: bool,
-    },
+    Date(DateOrder),
     /// A date, whose field says how it is spelled.
     OwnFormat,
 }
@@ -50,6 +46,7 @@ impl Conversion {
                 _ => bail!("is neither true nor false: {bare:.64}"),
             },
             Conversion::Number { mark, unit, must_be_whole, keeps_spelling, keeps_zeros } => {
+                let bare = unguarded(bare);
                 // Such a cell as `8.` makes no column one of numbers, since it may be an ordinal. But a field of numbers takes it.
                 let whole = bare.strip_suffix(if *mark == DecimalMark::Point { '.' } else { ',' });
                 let whole = whole.and_then(|whole| Number::parse(whole, *mark)).filter(|it| !it.has_mark());
@@ -64,12 +61,12 @@ impl Conversion {
                     false => json.extend(plain.as_bytes()),
                 }
             }
-            Conversion::Date { .. } if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
-            Conversion::Date { order, is_given } => {
+            Conversion::Date(_) if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
+            Conversion::Date(order) => {
                 // The field would take it for milliseconds, and so for the first minutes of 1970.
                 let is_serial = date::may_be_serial(bare);
                 ensure!(!is_serial, "is a spreadsheet's number for a day, {bare}; format that column as dates");
-                let iso = date::parse(bare, *order, *is_given).map(|it| it.iso).or_else(|| date::parse_compact(bare));
+                let iso = date::parse(bare, *order).map(|it| it.iso).or_else(|| date::parse_compact(bare));
                 ensure!(
                     iso.is_some() || !date::passes_for_millis(bare),
                     "would be taken for {bare} milliseconds since 1970; write it as 2024-01-31T10:30"

@@ -63,9 +63,8 @@ pub fn is_remote(iso: &str) -> bool {
         .is_some_and(|it| !USUAL_YEARS.contains(&it) && ![1, 9999].contains(&it))
 }
 
-/// The order matters only for three numbers, of which the last is the year. With dots the day comes first, unless the order
-/// `is_given` by the user.
-pub fn parse(text: &str, order: DateOrder, is_given: bool) -> Option<Moment> {
+/// The order matters only for three numbers, of which the last is the year.
+pub fn parse(text: &str, order: DateOrder) -> Option<Moment> {
     let is_joint = |it: char| "/-., ".contains(it);
     let (first, rest) = split_run(text, |it| it.is_ascii_alphanumeric());
     let (joint, rest) = split_run(rest, is_joint);
@@ -81,7 +80,7 @@ pub fn parse(text: &str, order: DateOrder, is_given: bool) -> Option<Moment> {
         (None, Some(day)) => (third, month_called(first)?, day),
         // Such as the version 1.2.10.
         _ if !are_alike || joint != "/" && third.len() == 2 && first.len() + second.len() < 4 => return None,
-        (day, month) if order == DateOrder::Dmy || joint == "." && !is_given => (third, month?, day?),
+        (day, month) if order == DateOrder::Dmy => (third, month?, day?),
         (month, day) => (third, month?, day?),
     };
     let has_short_year = year.len() == 2;
@@ -121,7 +120,7 @@ fn time_of_day(text: &str) -> Option<String> {
 fn each_spelling_gives_its_moment() {
     for (text, iso) in [
         ("1/2/2024", "2024-01-02"),
-        ("1.2.2024", "2024-02-01"),
+        ("1.2.2024", "2024-01-02"),
         ("2024/1/31", "2024-01-31"),
         ("31-Jan-99", "1999-01-31"),
         ("January 31, 2024 12:05 AM", "2024-01-31T00:05"),
@@ -129,11 +128,11 @@ fn each_spelling_gives_its_moment() {
         ("2024-01-31 10:30:00.25 -0500", "2024-01-31T10:30:00.25-0500"),
         ("2024-01-31 10:30:00 UTC", "2024-01-31T10:30:00Z"),
     ] {
-        assert_eq!(parse(text, DateOrder::Mdy, false).expect(text).iso, iso);
+        assert_eq!(parse(text, DateOrder::Mdy).expect(text).iso, iso);
     }
     for text in
         ["31/1/2024", "2/30/2024", "1.2.10", "1/2", "1/2/345", "1 2 2024", "1/2/2024 sale", "1/2/2024 25:00", ""]
     {
-        assert!(parse(text, DateOrder::Mdy, false).is_none(), "{text}");
+        assert!(parse(text, DateOrder::Mdy).is_none(), "{text}");
     }
 }

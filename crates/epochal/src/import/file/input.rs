@@ -15,7 +15,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub enum Format {
     /// A document on each line
     Ndjson,
-    /// One array of documents
+    /// One array of documents, or documents of several lines each
     Json,
     /// Rows, below one that names the fields
     #[value(alias = "tsv")]
@@ -63,10 +63,11 @@ impl Input {
         ensure!(!is_packed, "a .{ending} file cannot be read. Unpack it, or save it as CSV");
         let mut start = Vec::new();
         self.text(&ProgressBar::hidden())?.take(BUFFER_BYTES as u64).read_to_end(&mut start)?;
-        let start = start.trim_ascii_start();
+        let (is_all, start) = (start.len() < BUFFER_BYTES, start.trim_ascii_start());
         Ok(match ending {
             "csv" | "tsv" => Format::Csv,
             _ if start.starts_with(b"[") => Format::Json,
+            _ if are_objects_across_lines(start, is_all) => Format::Json,
             "json" | "ndjson" | "jsonl" => Format::Ndjson,
             _ if start.split(|&byte| byte == b'\n').take(3).any(|line| line.starts_with(b"{")) => Format::Ndjson,
             // Any text would pass for a table of one column, even the message of a download that failed.
@@ -78,6 +79,20 @@ impl Input {
             _ => Format::Ndjson,
         })
     }
+}
+
+/// Whether the first line ends inside an object, and the next ones go on with it. Otherwise that line is a broken one.
+/// Objects with no line feed between them count too.
+fn are_objects_across_lines(start: &[u8], is_all: bool) -> bool {
+    let mut values = serde_json::Deserializer::from_slice(start).into_iter::<serde::de::IgnoredAny>();
+    let length = match values.next() {
+        Some(Ok(_)) => values.byte_offset(),
+        Some(Err(error)) if error.is_eof() && !is_all => start.len(),
+        _ => 0,
+    };
+    let is_one_line = !start.trim_ascii_end().contains(&b'\n');
+    let has_next = length > 0 && start[length..].trim_ascii_start().starts_with(b"{");
+    start.starts_with(b"{") && (start[..length].contains(&b'\n') || is_one_line && has_next)
 }
 
 /// The text in a stream that may be gzipped.

@@ -8,15 +8,14 @@ mod cell;
 mod copies;
 mod date;
 mod decoding;
-mod documents;
+mod dialect;
 mod input;
-mod layout;
+mod json;
 mod lists;
 mod mapping;
 mod number;
 mod options;
 mod profile;
-mod rows;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -26,16 +25,14 @@ pub use input::text_of;
 pub use options::FileOptions;
 
 use super::loader::Loader;
-use super::records::{Items, Lines, Records};
+use super::records::Records;
 use super::{Options, Reading, progress_bar};
-use anyhow::{Context, Result, bail};
-use indicatif::ProgressBar;
+use anyhow::{Context, Result, bail, ensure};
 use input::{Format, Input};
-use layout::Layout;
 use mapping::{Mapping, Slot};
 use std::io::{BufRead, Write, stderr, stdout};
 use std::path::Path;
-use table::Table;
+use table::{Layout, Table};
 use types::Choice;
 
 pub fn import(options: &Options, index: &str, path: &Path) -> Result<()> {
@@ -99,24 +96,23 @@ struct Plan {
 impl Plan {
     fn make(input: &Input, path: &Path, mapping: &Mapping, options: &FileOptions) -> Result<Plan> {
         let format = options.format.map_or_else(|| input.guess_format(path), Ok)?;
-        let find_layout = || Layout::find(input.text(&ProgressBar::hidden())?, options);
-        let layout = (format == Format::Csv).then(find_layout).transpose()?;
-        let plan = Plan { format, layout, choices: Vec::new() };
         let progress = progress_bar("Checking", Some(input.bytes()?))?;
-        let text = input.text(&progress)?;
-        let contents = match &plan.layout {
-            Some(layout) => table::profile(text, layout, options)?,
-            None => documents::profile(&mut *plan.records(text, options)?, mapping)?,
+        let (layout, contents) = if format == Format::Csv {
+            ensure!(options.documents_at.is_none(), "--documents-at is for JSON, but this file is read as a table");
+            table::survey(input, &progress, mapping, options).map(|(layout, contents)| (Some(layout), contents))?
+        } else {
+            ensure!(options.null.is_none(), "--null is for tables, but this file is read as JSON");
+            let mut records = json::records(input.text(&progress)?, format, options)?;
+            (None, json::profile(&mut *records, crate::backup::holds(path), mapping, options)?)
         };
-        Ok(Plan { choices: types::choose(&contents, mapping, options)?, ..plan })
+        Ok(Plan { format, layout, choices: types::choose(&contents, mapping, options)? })
     }
 
     fn records<'a>(&'a self, text: impl BufRead + 'a, options: &'a FileOptions) -> Result<Box<dyn Records + 'a>> {
-        Ok(match &self.layout {
-            Some(layout) => Box::new(Table::new(text, layout, &self.choices, options)),
-            None if self.format == Format::Json => Box::new(Items::new(text)?),
-            None => Box::new(Lines::new(text)),
-        })
+        match &self.layout {
+            Some(layout) => Ok(Box::new(Table::new(text, layout, &self.choices, options))),
+            None => json::records(text, self.format, options),
+        }
     }
 
     /// Fails if the index has given a new field another type than was chosen, as when somebody else has mapped it meanwhile.

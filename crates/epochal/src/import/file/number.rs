@@ -145,6 +145,11 @@ impl<'a> Number<'a> {
     }
 }
 
+/// Without the apostrophe of `'-3`, by which an export keeps a spreadsheet from taking the sign for the start of a formula.
+pub fn unguarded(text: &str) -> &str {
+    text.strip_prefix('\'').filter(|rest| rest.starts_with(['-', '+'])).unwrap_or(text)
+}
+
 /// Whether a `float` tells it from the other numbers with as many digits.
 pub fn fits_float(number: f64) -> bool {
     const WHOLE_LIMIT: f64 = (1 << f32::MANTISSA_DIGITS) as f64;

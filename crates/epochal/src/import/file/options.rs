@@ -1,10 +1,11 @@
 //! The options that say how a file is read. Most settle a doubt, and are named by the message that raises it.
 
 use super::date::DateOrder;
+use super::dialect::Dialect;
 use super::input::Format;
 use super::mapping::Type;
 use super::number::DecimalMark;
-use super::rows::Quoting;
+use super::table::Quoting;
 use clap::ValueEnum;
 use encoding_rs::Encoding;
 use std::num::NonZeroUsize;
@@ -32,6 +33,12 @@ pub struct FileOptions {
     /// [default: by the file's name and how it begins]
     #[arg(long)]
     pub format: Option<Format>,
+    /// What wrote the file, if it has escapes or wrappers [default: plain, unless the file shows signs of another]
+    #[arg(long)]
+    pub dialect: Option<Dialect>,
+    /// The field of JSON that lists the documents, such as products or hits.hits, or . if there is none around them
+    #[arg(long, value_name = "FIELD")]
+    pub documents_at: Option<String>,
     /// Such as windows-1252 or shift_jis [default: UTF-8, or what a byte order mark says]
     #[arg(long, value_parser = parse_encoding)]
     pub encoding: Option<&'static Encoding>,
@@ -59,6 +66,17 @@ pub struct FileOptions {
     /// What stands for a missing number, date or boolean in CSV, besides n/a, NULL, - and the like. May be repeated
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     pub missing: Vec<String>,
+    /// What stands for no value in any column of CSV, such as NULL, where it is not in quotes
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    pub null: Option<String>,
+}
+
+/// An option's value as it is typed in a shell.
+pub fn for_shell(value: &str) -> String {
+    match value.chars().all(|it| it.is_alphanumeric() || "._-=".contains(it)) {
+        true => value.into(),
+        false => format!("'{}'", value.replace('\'', r"'\''")),
+    }
 }
 
 fn parse_type(text: &str) -> Result<(String, Type), String> {

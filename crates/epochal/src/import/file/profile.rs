@@ -5,7 +5,7 @@
 use super::FileOptions;
 use super::date::{self, DateOrder};
 use super::lists::Lists;
-use super::number::{DecimalMark, MINUS, Number, fits_float};
+use super::number::{DecimalMark, MINUS, Number, fits_float, unguarded};
 use crate::import::records::Place;
 use std::fmt::{self, Display};
 
@@ -33,6 +33,12 @@ pub struct Profile {
     pub missing: Seen,
     pub booleans: u64,
     pub not_booleans: Seen,
+    /// How many are `t` or `f`.
+    pub short_booleans: u64,
+    /// The cells `NULL` and `\N` without quotes.
+    pub possible_nulls: Seen,
+    /// The cells with the likes of `\n`.
+    pub possible_escapes: Seen,
     /// By [`DecimalMark`].
     pub numbers: [Numbers; 2],
     /// By [`DateOrder`].
@@ -61,6 +67,8 @@ pub struct Numbers {
     pub addresses: u64,
     /// Those that are negative only to an accountant, such as `4.4-` and `(2015)`.
     pub odd_signs: Seen,
+    /// See [`unguarded`].
+    pub guarded: Seen,
     pub rounded: Seen,
     /// See [`Number::may_be_rounded`].
     pub perhaps_rounded: Seen,
@@ -133,18 +141,20 @@ impl Profile {
         }
         let (mut numbers, mut is_iso, mut moments) = ([None; 2], false, [None, None]);
         if text.len() <= MAX_VALUE_BYTES && text.bytes().any(|byte| byte.is_ascii_digit()) {
-            numbers = [Number::parse(text, DecimalMark::Point); 2];
+            // JSON is stored as it is.
+            let digits = if options.is_some() { unguarded(text) } else { text };
+            numbers = [Number::parse(digits, DecimalMark::Point); 2];
             if text.contains(['.', ',']) {
-                numbers[1] = Number::parse(text, DecimalMark::Comma);
+                numbers[1] = Number::parse(digits, DecimalMark::Comma);
             }
             is_iso = date::is_iso(text);
             if !is_iso && numbers.iter().all(Option::is_none) {
-                let is_given = options.is_some_and(|it| it.date_order.is_some());
-                moments = [DateOrder::Dmy, DateOrder::Mdy].map(|order| date::parse(text, order, is_given));
+                moments = [DateOrder::Dmy, DateOrder::Mdy].map(|order| date::parse(text, order));
             }
             self.false_millis.note_if(!self.false_millis.any() && date::passes_for_millis(text), &text, place);
         }
         self.add_value(text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false"), &text, place);
+        self.short_booleans += u64::from(matches!(text, "t" | "f"));
         for (reading, tally) in self.numbers.iter_mut().enumerate() {
             match &numbers[reading] {
                 Some(number) => tally.add(number, numbers[1 - reading].is_none(), text, place),
@@ -199,6 +209,7 @@ impl Profile {
 
 impl Numbers {
     fn add(&mut self, number: &Number, is_only_reading: bool, text: &str, place: &Place) {
+        self.guarded.note_if(text.starts_with('\''), &text, place);
         self.lists.add(text, place);
         self.addresses += u64::from(number.separator == Some('.') && text.parse::<std::net::Ipv4Addr>().is_ok());
         let is_bare = !number.has_mark() && number.separator.is_none() && number.unit.is_empty();

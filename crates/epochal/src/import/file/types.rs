@@ -5,8 +5,10 @@
 use super::FileOptions;
 use super::cell::Conversion;
 use super::date::DateOrder;
+use super::dialect::Dialect;
 use super::mapping::{Mapping, Slot, Type, copied_to};
 use super::number::{DecimalMark, is_currency};
+use super::options::for_shell;
 use super::profile::{Dates, Numbers, Profile};
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
@@ -68,7 +70,7 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
     let (mut choices, mut doubts) = (Vec::new(), String::new());
     for (name, profile) in contents.fields.iter().filter(|(_, it)| it.values > 0 || it.missing.any()) {
         let field = Field::new(name, profile, contents.delimiter, marks, orders, has_dotted_dates, options);
-        match field.choose(mapping) {
+        match field.choose(mapping).and_then(|choice| field.check_text(choice)) {
             Ok(choice) => choices.push(choice),
             Err(doubt) => doubts += &format!("\n  [{name}] {doubt}"),
         }
@@ -183,6 +185,24 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// Fails if a column is stored as text, but has what may be a database's mark for no value.
+    fn check_text(&self, mut choice: Choice) -> Result<Choice> {
+        let Profile { possible_nulls: nulls, possible_escapes: escapes, .. } = self.profile;
+        if !matches!(choice.conversion, Conversion::Text | Conversion::TextWithoutFractions) {
+            return Ok(choice);
+        }
+        if nulls.any() && self.options.null.is_none() && self.options.dialect != Some(Dialect::Plain) {
+            let mark = if nulls.to_string().contains("NULL") { "NULL" } else { r"'\N'" };
+            bail!(
+                "has {nulls}, which may stand for no value. Give --null {mark} if it does, or --null '' if it is text"
+            );
+        }
+        if escapes.any() && self.options.dialect.is_none() {
+            choice.remarks.push(format!("backslashes are part of the text, as in {escapes}"));
+        }
+        Ok(choice)
+    }
+
     /// For a field that the mapping or a template defines.
     fn as_defined(&self, mapping: &Mapping, definition: &Value, to_map: Option<Type>) -> Result<Choice> {
         let type_name = definition["type"].as_str().unwrap_or("object");
@@ -223,6 +243,21 @@ impl<'a> Field<'a> {
             all if profile.strings.count == all + profile.missing.count && !self.are_amounts() => {
                 return Ok(Type::Text);
             }
+            all if profile.short_booleans == all && !self.is_json => match self.options.dialect {
+                Some(dialect) if dialect.abbreviates_booleans() => return Ok(Type::Boolean),
+                None | Some(Dialect::Backslash) => bail!(
+                    "has only t or f, such as {}, as PostgreSQL writes booleans. Give {} or {}{}",
+                    profile.not_booleans,
+                    self.option(Type::Boolean),
+                    self.option(Type::Text),
+                    if self.options.dialect.is_none() {
+                        ", or --dialect postgres-csv for all such columns"
+                    } else {
+                        ""
+                    }
+                ),
+                Some(_) => return Ok(Type::Text),
+            },
             all if 2 * profile.booleans > all => (Type::Boolean, &profile.not_booleans),
             all if 2 * numbers.fitting.count + u64::from(self.are_amounts()) > all => match self.guess_number()? {
                 Type::Text => return Ok(Type::Text),
@@ -395,6 +430,7 @@ impl<'a> Field<'a> {
             .extend((self.keeps_zeros && codes.any()).then(|| format!("leading zeros stay, in quotes, as in {codes}")));
         remarks.extend(grouped.any().then(|| format!("{grouped} has thousands")));
         remarks.extend(numbers.odd_signs.any().then(|| format!("{} is negative", numbers.odd_signs)));
+        remarks.extend(numbers.guarded.any().then(|| format!("without the apostrophe of {}", numbers.guarded)));
         remarks.extend((!unit.is_empty()).then(|| format!("without its {unit}")));
         Ok(Conversion::Number {
             mark: self.mark,
@@ -446,15 +482,17 @@ impl<'a> Field<'a> {
             let [day_first, month_first] = self.profile.dates.each_ref().map(|it| &it.proof);
             ensure!(!(day_first.any() && month_first.any()), "has both {day_first} and {month_first}. {cure}");
             ensure!(!short_years.any(), "has {short_years}, which may be a date with a short year. {cure}");
+            // Even in a file whose other dates have the month first, those with dots mostly do not.
+            let is_unusual = self.order == Some(DateOrder::Mdy) && self.dates.dotted > 0 && !month_first.any();
             ensure!(
-                self.order.is_some() || !ambiguous.any(),
+                self.order.is_some() && !is_unusual || !ambiguous.any(),
                 "has {ambiguous}, which may be either of two days. {cure}"
             );
         }
         let order = self.order.unwrap_or(DateOrder::Dmy);
         remarks
             .extend(ambiguous.any().then(|| if order == DateOrder::Dmy { "day first" } else { "month first" }.into()));
-        Ok(Conversion::Date { order, is_given: self.options.date_order.is_some() })
+        Ok(Conversion::Date(order))
     }
 
     fn choice(&self, kind: Type, conversion: Conversion) -> Choice {
@@ -469,12 +507,8 @@ impl<'a> Field<'a> {
         Choice { sent_as, ..Choice::new(self.name, kind, conversion) }
     }
 
-    /// As it is typed in a shell.
     fn option(&self, kind: Type) -> String {
-        match self.name.chars().all(|it| it.is_alphanumeric() || "._-".contains(it)) {
-            true => format!("--type {}={kind}", self.name),
-            false => format!("--type '{}={kind}'", self.name.replace('\'', r"'\''")),
-        }
+        format!("--type {}", for_shell(&format!("{}={kind}", self.name)))
     }
 }
 

@@ -1,34 +1,20 @@
-//! Cuts CSV into rows and cells.
+//! Cuts CSV into rows.
 //!
 //! The usual parsers never fail: a quote that is left open takes the following rows for its cell's text. Here it spoils
-//! only its own line, and reading goes on with the next. Spaces around a cell are padding, unless they are inside its quotes.
+//! only its own line, and reading goes on with the next.
 
+use super::row::{Fault, Obstacle, Row, Syntax};
+use crate::import::file::dialect::Dialect;
 use crate::import::records::MAX_RECORD_BYTES;
 use anyhow::{Result, ensure};
-use memchr::{memchr, memchr_iter, memchr2, memchr2_iter, memchr3};
+use memchr::{memchr_iter, memchr2, memchr2_iter};
 use std::io::Read;
 
 const READ_BYTES: usize = 256 << 10;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Quoting {
-    /// A cell that begins with a quote ends with one, and may hold separators and line breaks
-    Standard,
-    /// A quote is a character like any other
-    None,
-}
-
-#[derive(Clone, Copy)]
-pub struct Dialect {
-    pub delimiter: u8,
-    /// If it is not given, a row that could be read either way is an error.
-    pub quoting: Option<Quoting>,
-}
 
 pub struct Rows<R> {
     input: R,
-    dialect: Dialect,
+    syntax: Syntax,
     buffer: Vec<u8>,
     /// Where the next row begins in the buffer.
     start: usize,
@@ -36,25 +22,9 @@ pub struct Rows<R> {
     line: u64,
 }
 
-#[derive(Clone, Default)]
-pub struct Row {
-    /// Where it begins.
-    pub line: u64,
-    /// Why it has no cells.
-    pub fault: Option<&'static str>,
-    text: Vec<u8>,
-    ends: Vec<usize>,
-}
-
-/// Why some bytes do not begin with a row.
-enum Obstacle {
-    NeedsMore,
-    BadQuote,
-}
-
 impl<R: Read> Rows<R> {
-    pub fn new(input: R, dialect: Dialect) -> Rows<R> {
-        Rows { input, dialect, buffer: Vec::new(), start: 0, is_at_end: false, line: 1 }
+    pub fn new(input: R, syntax: Syntax) -> Rows<R> {
+        Rows { input, syntax, buffer: Vec::new(), start: 0, is_at_end: false, line: 1 }
     }
 
     /// Reads the next row that is not blank, and tells whether there was one.
@@ -63,9 +33,14 @@ impl<R: Read> Rows<R> {
             (row.line, row.fault) = (self.line, None);
             let length = self.cut(row)?;
             let text = &self.buffer[self.start..][..length];
-            let breaks = count_line_breaks(text);
+            row.has_backslash =
+                row.fault.is_some() || memchr_iter(b'\\', text).any(|at| text.get(at + 1) != Some(&b'N'));
+            let breaks = match self.syntax.dialect.has_escapes() {
+                true => memchr_iter(b'\n', text).count() as u64,
+                false => count_line_breaks(text),
+            };
             ensure!(
-                breaks == 0 || self.dialect.quoting.is_some() || !may_be_several_rows(text, self.dialect.delimiter),
+                breaks == 0 || !self.are_quotes_in_doubt() || !may_be_several_rows(text, &self.syntax),
                 "line {} opens a quote that line {} closes, but each of them looks like a row of its own. Give \
                  --quoting none if the quotes are part of the text, or --quoting standard if this is one row",
                 self.line,
@@ -74,7 +49,7 @@ impl<R: Read> Rows<R> {
             self.line += breaks + 1;
             self.start += length;
             self.skip_line()?;
-            if row.fault.is_some() || !row.text.is_empty() {
+            if !row.is_blank() {
                 return Ok(true);
             }
         }
@@ -83,26 +58,28 @@ impl<R: Read> Rows<R> {
 
     /// Gives the length of the row without its line break, or 0 if it has a fault.
     fn cut(&mut self, row: &mut Row) -> Result<usize> {
-        let Dialect { delimiter, quoting } = self.dialect;
-        let mut has_quotes = quoting != Some(Quoting::None);
+        let mut has_quotes = self.syntax.has_quotes();
+        // Feeds with tabs are as a rule not quoted.
+        let may_be_feed = self.syntax.delimiter == b'\t' && self.are_quotes_in_doubt();
         let fault = loop {
             let rest = &self.buffer[self.start..];
-            // Feeds with tabs are as a rule not quoted.
-            let may_be_feed = has_quotes && delimiter == b'\t' && quoting.is_none();
-            match row.parse(rest, self.is_at_end, delimiter, has_quotes) {
-                Ok(length) if may_be_feed && are_rows_of_feed(&rest[..length], row) => has_quotes = false,
+            match row.parse(rest, self.is_at_end, &self.syntax, has_quotes) {
+                Ok(length) if may_be_feed && has_quotes && are_rows_of_feed(&rest[..length], row) => has_quotes = false,
+                // Its other cells would keep the quotes that those of the other rows lose.
+                Ok(_) if may_be_feed && !has_quotes && row.cell_in_quotes().is_some() => break Fault::BadQuote,
                 Ok(length) if length <= MAX_RECORD_BYTES => return Ok(length),
                 Err(Obstacle::NeedsMore) if rest.len() <= MAX_RECORD_BYTES => _ = self.fill()?,
-                _ if may_be_feed => has_quotes = false,
-                Err(Obstacle::BadQuote) => {
-                    break "a cell begins with a quote that is never closed, or is closed before the cell's end; give \
-                           --quoting none if quotes are part of the text";
-                }
-                _ => break "it is too long, or has a quote that is never closed",
+                _ if may_be_feed && has_quotes => has_quotes = false,
+                Err(Obstacle::Fault(fault)) => break fault,
+                _ => break Fault::TooLong,
             }
         };
-        *row = Row { line: row.line, fault: Some(fault), ..Row::default() };
+        *row = Row::faulty(row.line, fault);
         Ok(0)
+    }
+
+    fn are_quotes_in_doubt(&self) -> bool {
+        self.syntax.quoting.is_none() && self.syntax.dialect == Dialect::Plain
     }
 
     fn skip_line(&mut self) -> Result<()> {
@@ -131,59 +108,6 @@ impl<R: Read> Rows<R> {
     }
 }
 
-impl Row {
-    /// Whether it is a table's header once more. A single cell may as well be data.
-    pub fn repeats(&self, header: &Row) -> bool {
-        header.width() > 1 && self.filled().eq(header.filled())
-    }
-
-    pub fn width(&self) -> usize {
-        self.ends.len()
-    }
-
-    /// It is empty beyond the row's end.
-    pub fn cell(&self, place: usize) -> &[u8] {
-        let start = || place.checked_sub(1).map_or(0, |before| self.ends[before]);
-        self.ends.get(place).map_or(&[], |&end| &self.text[start()..end])
-    }
-
-    /// The cells that are not empty, with their places.
-    pub fn filled(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        (0..self.width()).map(|place| (place, self.cell(place))).filter(|(_, cell)| !cell.is_empty())
-    }
-
-    fn parse(&mut self, bytes: &[u8], is_all: bool, delimiter: u8, has_quotes: bool) -> Result<usize, Obstacle> {
-        self.text.clear();
-        self.ends.clear();
-        // Files that were joined have the byte order mark of each.
-        let mut at = if bytes.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
-        loop {
-            at += bytes[at..].iter().take_while(|&&byte| byte == b' ' && byte != delimiter).count();
-            let is_quoted = has_quotes && bytes.get(at) == Some(&b'"');
-            while is_quoted && bytes.get(at) == Some(&b'"') {
-                let inside = &bytes[at + 1..];
-                let end = memchr(b'"', inside).ok_or(if is_all { Obstacle::BadQuote } else { Obstacle::NeedsMore })?;
-                let is_doubled = inside.get(end + 1) == Some(&b'"');
-                self.text.extend(&inside[..end + usize::from(is_doubled)]);
-                at += end + 2;
-            }
-            let rest = &bytes[at..];
-            let end = memchr3(delimiter, b'\n', b'\r', rest).or(is_all.then_some(rest.len()));
-            let end = end.ok_or(Obstacle::NeedsMore)?;
-            let bare = rest[..end].trim_ascii();
-            if is_quoted && !bare.is_empty() {
-                return Err(Obstacle::BadQuote);
-            }
-            self.text.extend(bare);
-            self.ends.push(self.text.len());
-            if rest.get(end) != Some(&delimiter) {
-                return Ok(at + end);
-            }
-            at += end + 1;
-        }
-    }
-}
-
 fn count_line_breaks(text: &[u8]) -> u64 {
     memchr2_iter(b'\n', b'\r', text).filter(|&at| !text[at..].starts_with(b"\r\n")).count() as u64
 }
@@ -203,10 +127,11 @@ fn are_rows_of_feed(text: &[u8], row: &Row) -> bool {
 
 /// Whether a row of several lines may be rows between a stray quote and an inch mark. A text seldom has tabs, but it may
 /// well have as many commas as a row.
-fn may_be_several_rows(text: &[u8], delimiter: u8) -> bool {
+fn may_be_several_rows(text: &[u8], syntax: &Syntax) -> bool {
+    let delimiter = syntax.delimiter;
     let count = |text: &[u8]| memchr_iter(delimiter, text).count();
     let mut row = Row::default();
-    let _ = row.parse(text, true, delimiter, true);
+    let _ = row.parse(text, true, syntax, true);
     let mut lines = text.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
     let is_row = |line: &[u8]| row.width() > 1 && count(line) + 1 == row.width();
     match delimiter {
@@ -217,12 +142,17 @@ fn may_be_several_rows(text: &[u8], delimiter: u8) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use super::super::row::Quoting;
     use super::*;
     use proptest::prelude::*;
 
     /// Each row's line and cells.
     fn read(text: &str, delimiter: u8, quoting: Option<Quoting>) -> Result<Vec<String>> {
-        let mut rows = Rows::new(text.as_bytes(), Dialect { delimiter, quoting });
+        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None })
+    }
+
+    fn read_as(text: &str, syntax: Syntax) -> Result<Vec<String>> {
+        let mut rows = Rows::new(text.as_bytes(), syntax);
         let (mut row, mut shown) = (Row::default(), Vec::new());
         while rows.read(&mut row)? {
             let cells = Vec::from_iter((0..row.width()).map(|place| String::from_utf8_lossy(row.cell(place))));
@@ -261,6 +191,25 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn escaped_cells_come_back_wherever_the_buffer_ends(
+            cells in prop::collection::vec("[Nn,\" \\\\\n]{1,5}", 1..4),
+            dialect in prop::sample::select(&[Dialect::Mysql, Dialect::MysqlCsv, Dialect::Backslash][..]),
+            line_end in "\n|\r\n",
+            room in 2..40_usize,
+        ) {
+            let spell = |cell: &String| match (dialect, cell.replace('\\', r"\\")) {
+                (Dialect::Mysql, cell) => cell.replace(',', r"\,").replace('\n', "\\\n"),
+                (_, cell) => format!("\"{}\"", cell.replace('"', "\\\"")),
+            };
+            let row = Vec::from_iter(cells.iter().map(spell)).join(",");
+            let text = [&"a".repeat(READ_BYTES - room), &row, "z"].join(&line_end);
+            let last_line = 3 + cells.concat().matches('\n').count();
+            let expected = [format!("2 {}", cells.join("|")), format!("{last_line} z")];
+            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None }).unwrap();
+            prop_assert_eq!(&rows[1..], expected);
+        }
+
         #[test]
         fn quoted_cells_come_back_wherever_the_buffer_ends(
             cells in prop::collection::vec("[a,\" \r\n]{1,5}", 1..4),

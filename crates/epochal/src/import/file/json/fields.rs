@@ -1,10 +1,10 @@
-//! Profiles the fields of documents that are JSON already.
+//! Profiles the fields of documents.
 
-use super::mapping::{Mapping, Slot};
-use super::profile::Profile;
-use super::types::Contents;
+use super::MAX_DEPTH;
+use crate::import::file::mapping::{Mapping, Slot};
+use crate::import::file::profile::Profile;
 use crate::import::line::{self, Line, Reading};
-use crate::import::records::{Place, Record, Records};
+use crate::import::records::Place;
 use anyhow::{Result, bail};
 use epochal_json::Raw;
 use memchr::memmem::Finder;
@@ -14,42 +14,44 @@ use std::fmt;
 /// Far more than a mapping can have. A file may have any number of keys, and the further ones are not looked at.
 const MAX_FIELDS: usize = 10_000;
 const MAX_PATH_BYTES: usize = 1024;
-const MAX_DEPTH: usize = 128;
 
-/// Bad documents are passed over. They are reported when they are loaded.
-pub fn profile(records: &mut dyn Records, mapping: &Mapping) -> Result<Contents> {
-    let mut fields = Fields { mapping, numbers: Default::default(), profiles: Vec::new(), path: String::new() };
-    let (mut text, mut is_first, wrapper) = (Vec::new(), true, Finder::new(r#""_source""#));
-    while let Some(Record { place, fault }) = records.next(&mut text)? {
-        let mut walk = |source: &[u8]| {
-            fields.path.clear();
-            let walk = Walk { fields: &mut fields, place: &place, depth: 0 };
-            let _ = source.trim_ascii_start().starts_with(b"{").then(|| epochal_json::visit(source, walk));
-        };
-        // Most lines are bare documents, which are not worth parsing twice.
-        let may_be_more = std::mem::take(&mut is_first) || wrapper.find(&text).is_some();
-        match may_be_more.then(|| line::parse(text.trim_ascii(), Reading::Import(None), true)) {
-            _ if fault.is_some() => {}
-            None => walk(&text),
-            Some(Ok(Line::Document { source, .. })) => walk(&source),
-            Some(Ok(Line::BulkAction)) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
-            Some(_) => {}
-        }
-        text.clear();
-    }
-    Ok(Contents { fields: fields.profiles, delimiter: None })
-}
-
-struct Fields<'a> {
+pub struct Fields<'a> {
     mapping: &'a Mapping,
     /// Where each path's profile is.
     numbers: foldhash::HashMap<String, usize>,
-    profiles: Vec<(String, Profile)>,
+    pub profiles: Vec<(String, Profile)>,
     /// Of the value that is being read, with a dot before each key.
     path: String,
+    is_empty: bool,
+    source_key: Finder<'static>,
 }
 
-impl Fields<'_> {
+impl<'a> Fields<'a> {
+    pub fn new(mapping: &'a Mapping) -> Self {
+        let (numbers, profiles, path) = Default::default();
+        Fields { mapping, numbers, profiles, path, is_empty: true, source_key: Finder::new(r#""_source""#) }
+    }
+
+    /// Passes over a bad document.
+    pub fn add(&mut self, record: &[u8], place: &Place) -> Result<()> {
+        // Most lines are bare documents, which are not worth parsing twice.
+        let may_be_more = std::mem::take(&mut self.is_empty) || self.source_key.find(record).is_some();
+        match may_be_more.then(|| line::parse(record.trim_ascii(), Reading::Import(None), true)) {
+            None => self.walk(record, place),
+            Some(Ok(Line::Document { source, .. })) => self.walk(&source, place),
+            Some(Ok(Line::BulkAction)) => bail!("{place} is an action of `_bulk`; post such a file to /_bulk"),
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn walk(&mut self, source: &[u8], place: &Place) {
+        self.path.clear();
+        if source.trim_ascii_start().starts_with(b"{") {
+            let _ = epochal_json::visit(source, Walk { fields: self, place, depth: 0 });
+        }
+    }
+
     fn present(&mut self) -> Option<&mut Profile> {
         let path = &self.path[1..];
         if let Some(&number) = self.numbers.get(path) {

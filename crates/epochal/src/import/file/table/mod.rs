@@ -2,14 +2,29 @@
 //!
 //! An empty cell is a missing field. A name with dots makes objects, which an update can be merged with.
 
+mod escapes;
+mod header;
+mod layout;
+mod row;
+mod rows;
+
+pub use layout::Layout;
+pub use row::Quoting;
+
 use super::FileOptions;
 use super::cell::Conversion;
-use super::layout::{Layout, decode, is_value};
-use super::profile::{Profile, is_missing};
-use super::rows::{Row, Rows};
+use super::dialect::Dialect;
+use super::input::Input;
+use super::mapping::Mapping;
+use super::profile::{Profile, Seen, is_missing};
 use super::types::{Choice, Contents};
 use crate::import::records::{Place, Record, Records};
 use anyhow::{Result, anyhow, bail, ensure};
+use header::is_value;
+use indicatif::ProgressBar;
+use layout::{Head, decode};
+use row::{Fault, Row, object_id};
+use rows::Rows;
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::iter::repeat_n;
@@ -43,7 +58,7 @@ struct Column<'a> {
 
 impl<'a, R: Read> Body<'a, R> {
     fn new(text: R, layout: &'a Layout, options: &'a FileOptions) -> Self {
-        Body { rows: Rows::new(text, layout.dialect), layout, options }
+        Body { rows: Rows::new(text, layout.syntax.clone()), layout, options }
     }
 
     fn read(&mut self, row: &mut Row) -> Result<bool> {
@@ -58,18 +73,97 @@ impl<'a, R: Read> Body<'a, R> {
     }
 }
 
-/// Fails if it is in doubt which rows are data, or what a column is called.
-pub fn profile(text: impl Read, layout: &Layout, options: &FileOptions) -> Result<Contents> {
+/// What the rows say about how the table is written.
+#[derive(Default)]
+struct Signs {
+    rows: u64,
+    has_backslashes: bool,
+    has_quoted_cells: bool,
+    /// The rows with a cell that keeps the quotes around it, since the dialect has none.
+    kept_quotes: Seen,
+    object_ids: Seen,
+}
+
+/// Reads all of a table. Fails if it is in doubt how it is written, which rows are data, or what a column is called.
+pub fn survey(
+    input: &Input,
+    progress: &ProgressBar,
+    mapping: &Mapping,
+    options: &FileOptions,
+) -> Result<(Layout, Contents)> {
+    if let (Some(dialect), Some(Quoting::None)) = (options.dialect, options.quoting) {
+        ensure!(
+            dialect == Dialect::Plain || !dialect.has_quotes(),
+            "{dialect} has quotes, so leave --quoting none out"
+        );
+    }
+    let head = Head::read(input.text(&ProgressBar::hidden())?, options)?;
+    let mut signs = Signs::default();
+    let outcome = Layout::find(&head, mapping, options).and_then(|mut layout| {
+        let contents = profile(input.text(progress)?, &layout, &mut signs, options)?;
+        layout.has_quoted_cells |= signs.has_quoted_cells;
+        Ok((layout, contents))
+    });
+    // Escapes may be the cause of any other doubt, whose cure would then spoil the file.
+    if options.dialect.is_none() && (signs.has_backslashes || outcome.is_err()) {
+        escapes::ensure_none(input, head.delimiter, options)?;
+    }
+    signs.ensure_dialect_fits(head.delimiter)?;
+    outcome
+}
+
+impl Signs {
+    fn add(&mut self, row: &Row, layout: &Layout, options: &FileOptions) {
+        let place = Place::Line(row.line);
+        self.rows += 1;
+        self.has_backslashes |= row.has_backslash;
+        self.has_quoted_cells |= row.has_quoted_cell;
+        let note = |seen: &mut Seen, cell: Option<&[u8]>| {
+            cell.inspect(|cell| seen.note_if(true, &String::from_utf8_lossy(cell), &place));
+        };
+        if options.dialect.is_none() {
+            note(&mut self.object_ids, row.filled().map(|(_, cell)| cell).find(|cell| object_id(cell).is_some()));
+        } else if options.quoting.is_none() && !layout.syntax.has_quotes() {
+            note(&mut self.kept_quotes, row.cell_in_quotes());
+        }
+    }
+
+    fn ensure_dialect_fits(&self, delimiter: u8) -> Result<()> {
+        let Signs { rows, kept_quotes, object_ids, .. } = self;
+        ensure!(
+            !object_ids.any(),
+            "it has {object_ids}, as mongoexport writes an id. Give --dialect mongodb to store only its digits, or \
+             --dialect plain to keep it as it is"
+        );
+        // Between tabs, a few texts may well be quotations.
+        ensure!(
+            !kept_quotes.any() || delimiter == b'\t' && 2 * kept_quotes.count < *rows,
+            "it has {kept_quotes}, but this dialect puts no cell in quotes. Give --dialect postgres-csv or --dialect \
+             mysql-csv in its place if the table was exported as CSV, or add --quoting none if they are part of the text"
+        );
+        Ok(())
+    }
+}
+
+fn profile(text: impl Read, layout: &Layout, signs: &mut Signs, options: &FileOptions) -> Result<Contents> {
     let mut profiles = Vec::from_iter(layout.names.iter().map(|_| Profile::default()));
     let (mut body, mut row, mut last) = (Body::new(text, layout, options), Row::default(), Row::default());
     let mut first_fault = None;
     while body.read(&mut row)? {
+        signs.add(&row, layout, options);
         if let Some(fault) = layout.fault(&row) {
+            // The dialect is the wrong one, so it would misread other rows too.
+            ensure!(row.fault != Some(Fault::StrayBackslash), "line {}: {fault}", row.line);
             first_fault.get_or_insert((row.line, fault));
             continue;
         }
+        let line = Place::Line(row.line);
         for (place, cell) in row.filled().filter(|(place, _)| layout.names[*place].is_some()) {
-            profiles[place].add_text(decode(cell, row.line)?, &Place::Line(row.line), Some(options));
+            let (profile, cell) = (&mut profiles[place], decode(cell, row.line)?);
+            profile.add_text(cell, &line, Some(options));
+            profile.possible_nulls.note_if(row.possible_nulls.contains(&place), &cell, &line);
+            let may_have_escape = || cell.split('\\').skip(1).any(|rest| rest.starts_with(['n', 't', '"']));
+            profile.possible_escapes.note_if(row.has_backslash && may_have_escape(), &cell, &line);
         }
         std::mem::swap(&mut row, &mut last);
     }
@@ -90,7 +184,7 @@ pub fn profile(text: impl Read, layout: &Layout, options: &FileOptions) -> Resul
         let names = Vec::from_iter(fields.iter().map(|(name, _)| name));
         bail!("--id-field names [{id}], but the columns in line {} are {names:?}", layout.header.line);
     }
-    Ok(Contents { fields, delimiter: Some(layout.dialect.delimiter) })
+    Ok(Contents { fields, delimiter: Some(layout.syntax.delimiter) })
 }
 
 /// A column needs a name of its own only if it has values.

@@ -1,6 +1,9 @@
 //! Files as people save them, read without a cluster.
 
+mod dialects;
+
 use super::*;
+use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
 /// Each field's type, and each document or its fault.
@@ -84,6 +87,8 @@ fn a_column_gets_the_type_that_holds_all_of_its_cells() {
         ("1,234|0,5", "float 1.234 0.5"),
         ("1234567.89|1", "double 1234567.89 1"),
         ("2000000111117|2000000111124.0|2.000000111131E+12", "long 2000000111117 2000000111124 2000000111131"),
+        ("5|'-3|'+2", "long 5 -3 2"),
+        ("'-1.50|2", "float -1.5 2"),
         ("TRUE|false|n/a", "boolean true false null"),
         ("31/01/2024|01/02/2024", r#"date "2024-01-31" "2024-02-01""#),
         ("1/31/2024|1/2/2024 2:05 PM", r#"date "2024-01-31" "2024-01-02T14:05""#),
@@ -107,6 +112,8 @@ fn text_is_never_altered() {
         "1.2.10|1.3.0",
         "16 GB|32 GB",
         "yes|no",
+        "'-3|'=A1|Oak",
+        "'+4930123456|'+4930123457",
     ] {
         let expected = String::from_iter(cells.split('|').map(|cell| format!(" {cell:?}")));
         assert_eq!(column(cells, "").expect(cells), format!("text{expected}"));
@@ -131,6 +138,8 @@ fn a_column_in_doubt_is_named_with_an_option_that_settles_it() {
         ("1.299 €|12 €", "--decimal comma", "", "long 1299 12"),
         ("555 123 456", "--type v=long", "", "long 555123456"),
         ("01/02/2024", "--date-order mdy", "", r#"date "2024-01-02""#),
+        ("03.04.2026", "--date-order dmy", "", r#"date "2026-04-03""#),
+        ("03.04.2026", "--date-order mdy", "", r#"date "2026-03-04""#),
         ("31/01/24", "--date-order dmy", "", r#"date "2024-01-31""#),
     ] {
         let doubt = column(cells, "").expect_err(cells).to_string();
@@ -270,6 +279,9 @@ fn a_table_that_rules_the_other_reading_out_needs_no_option() {
 fn a_first_row_that_is_like_the_others_is_not_taken_for_a_header() {
     for rows in [
         "Oak table,Berlin\nPine chair,Bonn\nElm shelf,Berlin\n",
+        "Oak table,Berlin\nPine chair,Bonn\nElm shelf,Köln\n",
+        "oak,red\nelm,blue\n",
+        "Red label,Side table\nBlue Moon,Desk\n",
         "A-100,Oak table\nA-7,Pine chair\n",
         "B07XJ8,Oak table\nC11KQ2,Pine chair\n",
         "Oak table,2019\nPine chair,2021\n",
@@ -288,6 +300,20 @@ fn a_first_row_that_is_like_the_others_is_not_taken_for_a_header() {
     {
         assert_eq!(read(text, &format!("--format csv {options}")).expect(text).1.len(), 1);
     }
+}
+
+#[test]
+fn an_ordinary_header_above_texts_needs_no_option() {
+    let rows = "Oak table,Berlin\nPine chair,Bonn\n";
+    for header in ["Product name,Origin", "Möbel,Stadt", "furniture,made_in", "itemTitle,Where", "WHAT,WHERE", "A,B"] {
+        assert_eq!(read(format!("{header}\n{rows}"), "").expect(header).1.len(), 2);
+    }
+    for text in ["Möbel,Baujahr\nTisch,2019\n", "Who,Contact\nAnna,anna@example.com\n", "Möbel,Nr\nTisch,A-7\n"] {
+        assert_eq!(read(text, "").expect(text).1.len(), 1);
+    }
+    let text = format!("Möbel,Herkunft\n{rows}");
+    assert!(read(&text, "").is_err() && read(&text, "--id-field Möbel").is_ok());
+    assert!(read_into(json!({"properties": {"Herkunft": {"type": "keyword"}}}), &text, "").is_ok());
 }
 
 #[test]
@@ -326,7 +352,9 @@ fn a_hyphen_behind_a_whole_number_is_no_minus() {
 
 #[test]
 fn the_order_that_is_given_holds_for_dates_with_dots() {
-    assert_eq!(column("03.04.2024", "").unwrap(), r#"date "2024-04-03""#);
+    assert_eq!(column("03.04.2024|31.01.2024", "").unwrap(), r#"date "2024-04-03" "2024-01-31""#);
+    assert_eq!(read("a,b\n31/01/2024,03.04.2024\n", "").unwrap().1, [r#"{"a":"2024-01-31","b":"2024-04-03"}"#]);
+    assert!(read("a,b\n01/31/2024,03.04.2024\n", "").unwrap_err().to_string().contains("--date-order"));
     assert_eq!(column("03.04.2024|01.31.2024", "--date-order mdy").unwrap(), r#"date "2024-03-04" "2024-01-31""#);
     assert!(column("31.01.2024", "--date-order mdy").unwrap_err().to_string().contains("31.01.2024"));
 }
