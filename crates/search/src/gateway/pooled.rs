@@ -8,7 +8,7 @@ use super::compile::{field, similarity};
 use super::{Groups, Searcher};
 use crate::score::FieldStatistics;
 use epochal_model::{Bool, BoostMode, Error, FieldId, Query, Weight};
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{BoxFuture, FutureExt, try_join};
 use std::collections::BTreeMap;
 
 /// What a word takes beside its letters.
@@ -41,8 +41,8 @@ impl PooledStatistics {
     }
 }
 
-/// The words that some queries score, each with how many documents are taken to have it.
-type Gathered = BTreeMap<FieldId, BTreeMap<String, u64>>;
+/// The words that some queries score, each with how many documents are taken to have it, unless that is how many do.
+type Gathered = BTreeMap<FieldId, BTreeMap<String, Option<u64>>>;
 
 impl<G: Groups> Searcher<'_, G> {
     /// The weight of a word, given this index's own statistics.
@@ -63,9 +63,12 @@ impl<G: Groups> Searcher<'_, G> {
             self.gather_into(query, &mut gathered).await?;
         }
         let mut statistics = PooledStatistics::default();
-        for (id, mut holders) in gathered {
+        for (id, words) in gathered {
+            let open = Vec::from_iter(words.iter().filter(|(_, count)| count.is_none()).map(|(word, _)| word.clone()));
+            let (counts, (_, totals)) = try_join(self.count_holders(id, &open), self.statistics_of(id, "")).await?;
+            let mut holders = BTreeMap::from_iter(open.into_iter().zip(counts));
+            holders.extend(words.into_iter().filter_map(|(word, count)| Some((word, count?))));
             holders.retain(|_, count| *count > 0);
-            let (_, totals) = self.statistics_of(id, "").await?;
             statistics.0.insert(self.index.schema.field(id).name.clone(), OfField { totals, holders });
         }
         Ok(statistics)
@@ -88,7 +91,7 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Blended(words, _) => {
                     words.iter().for_each(|(id, ..)| _ = gathered.entry(*id).or_default());
                     for ((id, word, _), holders, _) in self.blended_statistics(words).await? {
-                        gathered.entry(*id).or_default().insert(word.clone(), holders);
+                        gathered.entry(*id).or_default().insert(word.clone(), Some(holders));
                     }
                     return Ok(());
                 }
@@ -100,12 +103,11 @@ impl<G: Groups> Searcher<'_, G> {
                 }
             };
             if field(self.index, id)?.indexed && !words.is_empty() {
-                let mut counts = self.count_holders(id, &words).await?;
-                if let Query::Fuzzy(_) = query {
-                    let commonest = counts.iter().copied().fold(0, u64::max);
-                    counts.fill(commonest);
-                }
-                gathered.entry(id).or_default().extend(words.into_iter().zip(counts));
+                let taken = match query {
+                    Query::Fuzzy(_) => self.count_holders(id, &words).await?.into_iter().max(),
+                    _ => None,
+                };
+                gathered.entry(id).or_default().extend(words.into_iter().map(|word| (word, taken)));
             }
             Ok(())
         };
