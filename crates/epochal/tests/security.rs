@@ -807,20 +807,28 @@ fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
     let asked = json!({"_source": false, "fields": ["*"], "highlight": {"fields": {"*": {}}}});
     let nested = json!({"path": "parts", "query": {"match": {"parts.note": "oak"}}, "inner_hits": asked});
     let sort = json!({"_script": {"type": "string", "script": "params._source.toString()"}});
-    for (method, path, body) in [
+    let routes = [
         ("POST", "_search?q=oak", asked.to_string()),
         ("POST", "_search", json!({"_source": false, "query": {"nested": nested}}).to_string()),
         ("POST", "_search", json!({"script_fields": {"all": {"script": "params._source"}}}).to_string()),
         ("POST", "_search", json!({"sort": sort}).to_string()),
         ("POST", "_search", json!({"size": 0, "aggs": {"top": {"top_hits": {"sort": sort}}}}).to_string()),
         ("GET", "_doc/1?stored_fields=note,_source", String::new()),
-    ] {
-        let shown = |client: &Client| {
-            let answer = client.send(method, &format!("/shop/{path}"), &body).ok().to_string();
-            ["public", "secret"].map(|word| answer.contains(word))
-        };
-        assert_eq!([shown(&admin), shown(&partner)], [[true, true], [true, false]], "{path} {body}");
-    }
+    ];
+    let secrets_of = |client: &Client| {
+        routes.each_ref().map(|(method, path, body)| {
+            let answer = client.send(method, &format!("/shop/{path}"), body).ok().to_string();
+            assert!(answer.contains("public"), "{path} {body}");
+            answer.contains("secret")
+        })
+    };
+    let exclude = |paths: Value| admin.put("/shop/_mapping", json!({"_source": {"excludes": paths}})).ok();
+    assert_eq!(secrets_of(&partner), [false; 6]);
+    // Other keys get the values of a stored field.
+    assert_eq!(secrets_of(&admin), [true, false, false, false, false, true]);
+    exclude(json!([]));
+    assert_eq!([secrets_of(&admin), secrets_of(&partner)], [[true; 6]; 2]);
+    exclude(json!(["*note"]));
     for script in [
         "throw new IllegalArgumentException(ctx._source.toString())",
         "ctx._source.name = ctx._source.note",
@@ -835,6 +843,25 @@ fn a_limited_key_is_shown_nothing_that_a_mapping_leaves_out_of_the_source() {
     assert_eq!(partner.post("/shop/_update/1", update).ok()["get"]["_source"], json!({"stock": 1}));
     let sort = json!({"_script": {"type": "number", "script": "doc['cost'].value + params._source.size()"}});
     assert_eq!(partner.post("/shop/_search", json!({"sort": sort})).ok()["hits"]["hits"][0]["sort"][0], 8.0);
+}
+
+#[test]
+fn a_limited_key_is_scored_by_the_statistics_of_just_the_indexes_that_it_covers() {
+    let key = json!({"right": "read", "indexes": ["shop*"], "filter": {"term": {"seller": "ann"}}});
+    let (_cluster, admin, seller) = with_added_key(key);
+    for (index, other) in [("shop1", "oak chair"), ("shop2", "pine chair"), ("vault", "oak")] {
+        admin.put(&format!("/{index}/_doc/1?timeout=25s"), json!({"seller": "ann", "title": "oak table"})).ok();
+        admin.put(&format!("/{index}/_doc/2"), json!({"seller": "bob", "title": other})).ok();
+    }
+    let scores = |client: &Client, names: &str| {
+        let path = format!("/{names}/_search?search_type=dfs_query_then_fetch&q=title:oak");
+        let answer = client.post(&path, json!({"post_filter": {"ids": {"values": ["1"]}}})).ok();
+        Vec::from_iter(answer["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["_score"].clone()))
+    };
+    let wanted = scores(&admin, "shop*");
+    assert_eq!(wanted[0], wanted[1]);
+    assert_eq!(scores(&seller, "*"), wanted);
+    assert_ne!(scores(&admin, "*")[0], wanted[0]);
 }
 
 #[test]
