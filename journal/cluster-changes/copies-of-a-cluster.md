@@ -47,7 +47,10 @@ The stamp is saved beside the replicas' start, and not before it, so a restart i
 A member takes part before it registers, and a copy's log is often of a later term. To adopt no log of one's own while both peers take part would have cured that, but changes the recovery, and comes too late: the tenures have forked by then.
 So a member first shows its stamp to its peers, which takes one round trip. Without a leader nobody can refuse it, and it is the peers that miss their own stamps in its log.
 
-A stamp changes only at a registration. So the disks of an original that was copied while it ran, and has not restarted since, have stamps that the copy knows too. Such a disk is not recognised in the copy, and such a member does not recognise the copy's log after a power cut.
+At first a stamp changed only at a registration. An original that was copied while it ran then had stamps that the copy knew too, and after a power cut its members would adopt the copy's log.
+So a member's stamp is now renewed through the log every 3 s, which takes a counter and no more history. Other nodes' stamps are not. That would be an entry for each of up to a thousand nodes, and after a loss of two members' disks
+they would be refused, where now their reports are what shows the loss. So a data node's directory that has gone on in the original, without a restart, is not recognised in the copy.
+Marks of the history itself, thinned out with age, would catch only a disk that had diverged for a good part of the time since.
 
 ## A refused node
 

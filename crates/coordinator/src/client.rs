@@ -376,6 +376,15 @@ impl Client {
         Err(fate)
     }
 
+    /// Has an incarnation given a newer stamp, if the cluster version allows that and the leader answers in time.
+    pub async fn renew_stamp(&self, incarnation: Incarnation, deadline: Instant) -> Option<crate::Stamp> {
+        if self.roster().cluster_version < epochal_compat::ClusterVersion::V10 {
+            return None;
+        }
+        let (answer, _) = self.ask_leader(Operation::RenewStamp(incarnation), deadline).await.ok()?;
+        if let Answer::Stamped(stamp) = answer { stamp } else { None }
+    }
+
     /// Asks for a move's hand-over, on behalf of its new node. The roster shows whether it was granted.
     pub async fn take_over(&self, it: Move, by: Incarnation, deadline: Instant) {
         let _ = self.change(Change::TakeOver(it, by.number), deadline).await;

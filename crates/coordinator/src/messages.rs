@@ -61,6 +61,8 @@ pub(crate) enum Operation {
     Proposal(Proposal),
     /// A batch of nothing but reissues, for which no client waits.
     Reissues(Proposal),
+    /// From cluster version 10.
+    RenewStamp(Incarnation),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub(crate) enum Answer {
     PutOff(Duration),
     /// The order was for an earlier roster than this, and had no effect.
     Outdated(Arc<Roster>),
+    Stamped(Option<crate::Stamp>),
 }
 
 /// Asks a member to see to it that a pin is renewed, and whether it will.

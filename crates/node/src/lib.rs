@@ -8,6 +8,7 @@
 mod founding;
 mod leftovers;
 mod space;
+mod stamp;
 
 pub use founding::found;
 
@@ -27,6 +28,7 @@ use founding::Found;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use stamp::STAMP_FILE;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -35,8 +37,6 @@ use tokio::time::{sleep, timeout};
 
 /// Without a spare, the loss of one small file would let any cluster take all the others for its own.
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity-spare"];
-/// Tells the cluster from its copies, which have the same identity. It changes at every start.
-const STAMP_FILE: &str = "stamp";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 /// After so many failed writes, a new incarnation is tried anyway, as it may free some room, or have something to lend.
 const MAX_DISK_PROBES: usize = 10;
@@ -82,8 +82,8 @@ pub struct Node {
     pool: Arc<Pool>,
     /// The newest that it knows the cluster to have reached.
     cluster_version: Mutex<ClusterVersion>,
-    /// That of its last registration.
-    stamp: Mutex<Option<Stamp>>,
+    /// The last that it was given. The lock is held while that is saved, so that no two writes of the file meet.
+    stamp: Arc<tokio::sync::Mutex<Option<Stamp>>>,
     /// Set while the replicas in its directory, if there are any, may be another cluster's.
     is_nameless: AtomicBool,
     /// Why the last incarnation ended, and until when that explains the node's state.
@@ -162,7 +162,7 @@ impl Node {
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
-            stamp: Mutex::new(stamp),
+            stamp: Arc::new(stamp.into()),
             is_nameless: cluster.is_none().into(),
             failure: Mutex::default(),
             retirement: Mutex::default(),
@@ -234,7 +234,7 @@ impl Node {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
-            let (new, stamp) = (!has_identity, *self.stamp.lock());
+            let (new, stamp) = (!has_identity, *self.stamp.lock().await);
             let joined =
                 match self.client.register(&self.member, seat, new, takes_back, stamp, self.host.versions()).await {
                     Ok(joined) => joined,
@@ -242,7 +242,7 @@ impl Node {
                 };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
-            *self.stamp.lock() = joined.stamp.0;
+            *self.stamp.lock().await = joined.stamp.0;
             takes_back = false;
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
@@ -258,15 +258,15 @@ impl Node {
             // The directory names its cluster and version before any replica writes to it.
             let cluster = joined.cluster;
             let has_risen = self.learn_version(joined.cluster_version);
-            let can_wait = has_identity && !has_risen;
-            let saved = if can_wait { Ok(()) } else { self.save_identity(cluster).await };
+            let saved = if has_identity && !has_risen { Ok(()) } else { self.save_identity(cluster).await };
             has_identity |= saved.is_ok();
             let stopped = match saved {
                 Ok(()) => tokio::select! {
                     biased;
                     reason = self.client.wrong_number_of_seeds() => break reason,
                     stopped = self.replicas.live(joined) => stopped,
-                    never = self.keep_identity(cluster, can_wait) => match never {},
+                    never = self.keep_identity(cluster) => match never {},
+                    never = self.keep_stamp(joined.incarnation) => match never {},
                 },
                 Err(error) => Stopped::Disk(error.to_string()),
             };
@@ -307,11 +307,6 @@ impl Node {
         write_identity(&self.host, identity).await
     }
 
-    async fn save_stamp(&self) -> io::Result<()> {
-        let (dir, stamp) = (self.host.dir(), *self.stamp.lock());
-        self.host.blocking(move || dir.save(STAMP_FILE, &stamp)).await
-    }
-
     /// Tells whether that is news.
     fn learn_version(&self, version: ClusterVersion) -> bool {
         let mut known = self.cluster_version.lock();
@@ -325,12 +320,7 @@ impl Node {
 
     /// Scrubs the identity, and has it follow the cluster version. Until it does, an older build is turned away later:
     /// by its peers, and by each value that it cannot read.
-    async fn keep_identity(&self, cluster: u64, has_new_stamp: bool) -> Infallible {
-        // The replicas do not wait for this, so it makes no start slower, and a full disk stops none.
-        if has_new_stamp {
-            // If this fails, the directory passes for an older copy.
-            let _ = self.save_stamp().await;
-        }
+    async fn keep_identity(&self, cluster: u64) -> Infallible {
         let mut rosters = self.client.rosters();
         loop {
             let risen = rosters.wait_for(|roster| self.learn_version(roster.cluster_version));
@@ -341,13 +331,12 @@ impl Node {
             }
             let dir = self.host.dir();
             let verify = move || {
-                let mut files = IDENTITY_FILES.into_iter().chain([STAMP_FILE]);
-                for file in files.clone() {
+                for file in IDENTITY_FILES {
                     // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries
                     // again.
                     let _ = dir.remove_draft(file);
                 }
-                files.try_for_each(|file| dir.verify_saved(file))
+                IDENTITY_FILES.iter().chain([&STAMP_FILE]).try_for_each(|file| dir.verify_saved(file))
             };
             if let Err(error) = self.host.blocking(verify).await {
                 tracing::error!("the identity will be written anew: {error}");

@@ -17,7 +17,7 @@ def body(nodes):
     for zone in ZONES:
         Path(nodes.dir, f"{zone}.once").write_text("ONCE=--found 3")
         settings = {"name": zone + "1", "zone": zone, "roles": ["gateway", "coordinator", "documents", "terms"], "listen": nodes.address(zone),
-                        "http": nodes.http(zone), "seeds": list(map(nodes.address, ZONES)), "dir": nodes.data(zone), "memory": "1G"}
+                    "http": nodes.http(zone), "seeds": list(map(nodes.address, ZONES)), "dir": nodes.data(zone), "memory": "1G"}
         Path(nodes.dir, f"{zone}.toml").write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
 
     def start():

@@ -233,6 +233,25 @@ fn a_members_disk_from_a_copy_does_not_replace_the_originals_log() {
     });
 }
 
+/// No member of the original has registered since the copying, so the copy's log has all of their registrations.
+#[test]
+fn nor_does_it_when_the_original_first_restarts() {
+    play(async |members| {
+        let (world, _copies) = (members.world.clone(), let_a_copy_get_ahead(members).await);
+        members.gateway(1).create("shop").await.unwrap();
+        sleep(4 * SECOND).await;
+        world.machine("a").restore_disk(&world.machine("x").copy_disk());
+        (0..3).for_each(|seat| members.start(seat, false));
+        sleep(15 * SECOND).await;
+        let obstacles = members.gateway(1).run(|it| async move { it.status().await.obstacles }).await;
+        assert!(obstacles.iter().any(|it| it.contains("has been in a copy")), "{obstacles:?}");
+
+        world.machine("a").wipe();
+        members.cut_power().await;
+        assert_eq!(members.gateway(0).sees("shop").await, Ok(true));
+    });
+}
+
 #[test]
 fn a_node_that_has_served_in_a_copy_is_refused_by_the_original_and_serves_nothing() {
     play(async |members| {

@@ -165,6 +165,7 @@ impl StateMachine for Ledger {
                 Applied::Answer(Answer::Outdated(state.roster.clone()))
             }
             Command::Change(change) => Applied::Answer(Answer::Changed(state.change(change))),
+            Command::RenewStamp(of, random) => Applied::Answer(Answer::Stamped(state.renew_stamp(of, random))),
             Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
         };
         self.advance(state.sealed, state.horizon);

@@ -217,6 +217,7 @@ impl Coordinator {
             Operation::Proposal(proposal) => return self.sealer.submit(proposal, crate::Sender::AnyClient).await,
             Operation::Reissues(proposal) => return self.sealer.submit(proposal, crate::Sender::Cluster).await,
             Operation::Registration(registration) => return self.register(registration).await,
+            Operation::RenewStamp(incarnation) => Command::RenewStamp(incarnation, self.host.random()),
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
             Operation::Change(Change::TakeOver(it, _)) if !self.can_call(it.to).await => {
                 return Answer::Changed(Err("the new node cannot be called".into()));

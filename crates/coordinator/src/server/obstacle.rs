@@ -10,6 +10,10 @@ impl Coordinator {
         if let Some(loss) = self.lost_history() {
             return Some(loss);
         }
+        // No status lists the nodes of a cluster that has yet to get a leader.
+        if let (Standing::Failed(reason), None) = (&*self.standing.borrow(), self.incarnation.get()) {
+            return Some(reason.clone());
+        }
         let address = |seat: usize| self.rpc.resolve(&self.members[seat]).to_string();
         let me = address(self.me);
         let waiting = |peers: &[usize], awaited: String, has_state: bool| {

@@ -58,6 +58,8 @@ pub(crate) enum Command {
     /// Nor does this, because moving a replica may be what ends the stall.
     Change(Change),
     Seal(Seal),
+    /// With a number that the leader has drawn at random. From cluster version 10.
+    RenewStamp(Incarnation, u64),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -145,12 +147,14 @@ impl State {
         Ok(state)
     }
 
-    /// A snapshot with only the registrations after it applied, which is enough to tell the founding and the members.
+    /// A snapshot with only the registrations and stamps after it applied, which is enough to tell the founding and the members.
     pub fn registered_by(snapshot: &[Bytes], commands: impl Iterator<Item = Command>) -> Option<State> {
         let mut state = snapshot.first().map_or(Ok(State::default()), |part| epochal_compat::decode(part)).ok()?;
         for command in commands {
-            if let Command::Register(registration) = command {
-                state.register(registration);
+            match command {
+                Command::Register(registration) => drop(state.register(registration)),
+                Command::RenewStamp(incarnation, random) => drop(state.renew_stamp(incarnation, random)),
+                _ => {}
             }
         }
         Some(state)
@@ -202,7 +206,7 @@ impl State {
         if registration.stamp.0.is_some_and(|shown| !self.stamps.0.may_have_given(&member.name, shown)) {
             return Admission::Refused(stamps::of_another_history(&member.name));
         }
-        let stamp = registration.random.0.map(|random| Stamp { incarnation: present + 1, random });
+        let stamp = registration.random.0.map(|random| Stamp { incarnation: present + 1, random, renewals: 0 });
         stamp.inspect(|&stamp| self.stamps.0.record(&member.name, stamp));
 
         // A node that merely restarts leaves the roster as it is, so nobody has to fetch that again.

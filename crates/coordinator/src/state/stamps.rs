@@ -2,7 +2,11 @@
 //!
 //! The leader gives each registration a random *stamp*, which the node keeps in its directory and shows at its next. An older copy
 //! of a disk shows an earlier stamp of ours. A disk that has registered with a copy of the cluster shows one that we never gave.
+//!
+//! Members also have their stamps renewed while they run. So if the disks were copied meanwhile, the copy's log soon lacks theirs.
 
+use super::State;
+use crate::Incarnation;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +18,7 @@ const STAMPS_KEPT: usize = 32;
 pub struct Stamp {
     pub(crate) incarnation: u64,
     pub(crate) random: u64,
+    pub(crate) renewals: u64,
 }
 
 impl Stamp {
@@ -38,10 +43,34 @@ impl Stamps {
         given.drain(..given.len().saturating_sub(STAMPS_KEPT));
     }
 
+    /// Gives an incarnation its next stamp. It has had none if it began before cluster version 10.
+    fn renew(&mut self, name: &str, first: Stamp) -> Stamp {
+        match self.0.get_mut(name).and_then(VecDeque::back_mut).filter(|last| last.incarnation == first.incarnation) {
+            Some(last) => {
+                last.renewals += 1;
+                *last
+            }
+            None => {
+                self.record(name, first);
+                first
+            }
+        }
+    }
+
     pub fn may_have_given(&self, name: &str, shown: Stamp) -> bool {
+        let covers = |given: &Stamp| given.random == shown.random && given.renewals >= shown.renewals;
         self.0.get(name).is_some_and(|given| {
-            given.contains(&shown) || given.len() == STAMPS_KEPT && shown.incarnation < given[0].incarnation
+            given.iter().any(covers) || given.len() == STAMPS_KEPT && shown.incarnation < given[0].incarnation
         })
+    }
+}
+
+impl State {
+    /// `None` if the incarnation has ended.
+    pub fn renew_stamp(&mut self, Incarnation { node, number }: Incarnation, random: u64) -> Option<Stamp> {
+        let first = Stamp { incarnation: number, random, renewals: 0 };
+        (self.incarnations.get(usize::from(node.0)) == Some(&number))
+            .then(|| self.stamps.0.renew(&self.roster.member(node).name, first))
     }
 }
 
@@ -55,13 +84,17 @@ pub(crate) fn of_another_history(name: &str) -> String {
 
 #[test]
 fn an_older_disk_passes_and_one_of_another_history_does_not() {
-    let stamp = |incarnation, random| Stamp { incarnation, random };
+    let stamp = |incarnation, random| Stamp { incarnation, random: incarnation * random, renewals: 0 };
     let mut stamps = Stamps::default();
     (2..5).for_each(|incarnation| stamps.record("a", stamp(incarnation, 7)));
     let passes =
         |stamps: &Stamps, shown: [(u64, u64); 4]| shown.map(|(n, it)| stamps.may_have_given("a", stamp(n, it)));
     assert_eq!(passes(&stamps, [(2, 7), (1, 8), (4, 8), (5, 8)]), [true, false, false, false]);
     assert!(!stamps.may_have_given("b", stamp(2, 7)));
+    let renewed = Stamp { renewals: 1, ..stamp(4, 7) };
+    assert!(!stamps.may_have_given("a", renewed));
+    assert_eq!(stamps.renew("a", stamp(4, 9)), renewed);
+    assert!(stamps.may_have_given("a", renewed) && stamps.may_have_given("a", stamp(4, 7)));
     (5..50).for_each(|incarnation| stamps.record("a", stamp(incarnation, 7)));
     assert_eq!(passes(&stamps, [(2, 7), (49, 7), (20, 8), (50, 8)]), [true, true, false, false]);
 }
