@@ -128,8 +128,8 @@ async fn garbage_closes_only_its_own_connection() {
     let mut hello = [0; 12];
     TcpStream::connect(&**b.address()).await.unwrap().read_exact(&mut hello).await.unwrap();
     let garbage_after_hello = [&hello[..], &[0xff; 32]].concat();
-    // That of a process with no name and no cluster is a frame's header and five bytes.
-    let introduction = 37;
+    // That of a process with no name and no cluster is a frame's header, a version and seven bytes.
+    let introduction = 43;
     for (garbage, more) in [(&b"GET / HTTP/1"[..], 0), (b"EPOCHRPC\x01\0\0\0", 0), (&garbage_after_hello, introduction)]
     {
         let mut stream = TcpStream::connect(&**b.address()).await.unwrap();
