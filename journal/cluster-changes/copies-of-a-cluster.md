@@ -61,6 +61,9 @@ The price is that a gateway which starts during an election serves reads only af
 
 An old build has no token. Its address stands for one, and the guess stays for old members that are not at their seeds, with two changes. "Cannot tell" now means "do not call", and it takes two such members for a copy to refuse its nodes.
 
+The log of version 9 cannot hold a stamp either, so a copy on which an upgrade was rehearsed spoilt the original as before (`node_of_a_copy_at_version_9_spoils_the_original.py`). Every node now gets a stamp as soon as the upgrade is finished.
+Until then a directory remembers the address at which it last registered, and waits if the roster has never had that for its node. That misses a copy with the original's very names, and a member's disk that is put at the original member's address.
+
 ## The simulation
 
 The seeds from 7000000000 copy the disks, stopped or running, under new names or the same, start the copy in any order, and lead one address to the wrong cluster. On 0.9, 47 of the first 60 fail.

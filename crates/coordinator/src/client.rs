@@ -13,7 +13,7 @@ use crate::tuning::client::{
     CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_TIMEOUT, RETRY,
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
-use crate::{JobId, JobInfo, JobRequest};
+use crate::{JobId, JobInfo, JobRequest, Provenance};
 use epochal_compat::{Since, Supported};
 use epochal_model::{Epoch, IdempotencyKey, Index, IndexId, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Request, Rpc};
@@ -176,19 +176,20 @@ impl Client {
 
     /// Begins a new incarnation of this node, however long that takes, or gives the reason why it is not allowed one.
     /// It is `new` if its directory has not been in the cluster before, and `takes_back` if the operator means it to replace
-    /// its own successor. The `stamp` is its directory's.
+    /// its own successor.
     pub async fn register(
         &self,
         member: &Member,
         seat: Option<usize>,
         new: bool,
         takes_back: bool,
-        stamp: Option<crate::Stamp>,
+        Provenance { stamp, address }: Provenance,
         versions: Supported,
     ) -> Result<Joined, String> {
         self.process.lock().is_registered = false;
         let holds_data = member.roles.coordinator || member.roles.documents || member.roles.terms;
         let mut replaces = 0;
+        let last_address = address.filter(|_| stamp.is_none());
         loop {
             let operation = Operation::Registration(Registration {
                 member: member.clone(),
@@ -227,6 +228,9 @@ impl Client {
                 }
                 Ok((Answer::Admission(Admission::Replace(incarnation)), _)) => {
                     let mut obstacle = if new && !takes_back { self.why_not_replace(member).await } else { None };
+                    if let (None, Some(address)) = (&obstacle, &last_address) {
+                        obstacle = self.why_not_from(member, address).await;
+                    }
                     if obstacle.is_none() {
                         obstacle = self.why_not_at_address(member, new && holds_data).await;
                     }

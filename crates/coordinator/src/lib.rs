@@ -46,7 +46,7 @@ pub use revision::{FormerIndex, RecentHistory, Revision};
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::{Coordinator, MAX_EPOCHS_UNDER_WAY};
-pub use state::stamps::Stamp;
+pub use state::stamps::{Provenance, Stamp};
 pub use state::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, PIN_GRACE, PIN_REFUSAL, RETRY_TIME, UNCLAIMED_PIN_LIFE};
 
 /// How many of `replicas` make a majority.

@@ -15,7 +15,7 @@ pub use founding::found;
 pub use leftovers::{Leftovers, check_directory};
 
 use epochal_compat::{ClusterVersion, Since};
-use epochal_coordinator::{Client, Coordinator, Remains, Seat, Stamp};
+use epochal_coordinator::{Client, Coordinator, Provenance, Remains, Seat};
 use epochal_events::{Event, emit};
 use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
@@ -82,8 +82,8 @@ pub struct Node {
     pool: Arc<Pool>,
     /// The newest that it knows the cluster to have reached.
     cluster_version: Mutex<ClusterVersion>,
-    /// The last that it was given. The lock is held while that is saved, so that no two writes of the file meet.
-    stamp: Arc<tokio::sync::Mutex<Option<Stamp>>>,
+    /// The lock is held while this is saved, so that no two writes of the file meet.
+    provenance: Arc<tokio::sync::Mutex<Provenance>>,
     /// Set while the replicas in its directory, if there are any, may be another cluster's.
     is_nameless: AtomicBool,
     /// Why the last incarnation ended, and until when that explains the node's state.
@@ -124,8 +124,8 @@ impl Node {
             None if seat.is_some() => cluster_in_log(host).await,
             None => None,
         };
-        let stamp: Option<Stamp> =
-            if identity.is_some() { load_unless_damaged(host, STAMP_FILE).await?.flatten() } else { None };
+        let provenance = if identity.is_some() { load_unless_damaged(host, STAMP_FILE).await? } else { None };
+        let provenance: Provenance = provenance.unwrap_or_default();
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         rpc.introduce_as(&member.name, seat, seeds.len());
         let token = host.random();
@@ -151,7 +151,7 @@ impl Node {
                 may_found: false,
                 absent,
                 is_absent_for_good: without.is_some_and(|it| it.is_lost_for_good),
-                receipt: stamp.map_or_else(Vec::new, |stamp| stamp.receipt(&member.name)),
+                receipt: provenance.stamp.map_or_else(Vec::new, |stamp| stamp.receipt(&member.name)),
                 takes_back: takes_back && identity.is_some(),
                 vacate_after: epochal_coordinator::VACATE_AFTER,
             };
@@ -162,7 +162,7 @@ impl Node {
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
-            stamp: Arc::new(stamp.into()),
+            provenance: Arc::new(provenance.into()),
             is_nameless: cluster.is_none().into(),
             failure: Mutex::default(),
             retirement: Mutex::default(),
@@ -234,15 +234,17 @@ impl Node {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
-            let (new, stamp) = (!has_identity, *self.stamp.lock().await);
+            let (new, provenance) = (!has_identity, self.provenance.lock().await.clone());
             let joined =
-                match self.client.register(&self.member, seat, new, takes_back, stamp, self.host.versions()).await {
+                match self.client.register(&self.member, seat, new, takes_back, provenance, self.host.versions()).await
+                {
                     Ok(joined) => joined,
                     Err(reason) => break reason,
                 };
             tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
-            *self.stamp.lock().await = joined.stamp.0;
+            *self.provenance.lock().await =
+                Provenance { stamp: joined.stamp.0, address: Some(self.member.address.clone()) };
             takes_back = false;
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);

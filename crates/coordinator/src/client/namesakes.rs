@@ -36,6 +36,26 @@ impl Client {
         }
     }
 
+    /// Says so if a directory without a stamp has last registered at an address that its node has never had in this cluster.
+    pub(super) async fn why_not_from(&self, Member { name, .. }: &Member, address: &str) -> Option<String> {
+        let has_had_it = || {
+            let roster = self.roster();
+            roster.find(name).is_some_and(|node| {
+                let former = address.into();
+                roster.member(node).address == address
+                    || roster.has_moved_from(node, &former)
+                    || roster.has_replaced(node, &former)
+            })
+        };
+        if !has_had_it() {
+            self.overviews(CALM_RETRY).await;
+        }
+        if !has_had_it() {
+            self.overviews(LONG_TIMEOUT).await;
+        }
+        (!has_had_it()).then(|| crate::state::stamps::of_another_history(name))
+    }
+
     /// Says so if the address is another process's, or if this one `must_answer` there and does not.
     pub(super) async fn why_not_at_address(&self, member: &Member, must_answer: bool) -> Option<String> {
         let others = Vec::from_iter(self.members.iter().filter(|it| !self.rpc.is_me(&self.rpc.resolve(it))));

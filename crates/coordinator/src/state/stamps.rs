@@ -21,6 +21,15 @@ pub struct Stamp {
     pub(crate) renewals: u64,
 }
 
+/// What a directory knows of its last registration.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// There is none before cluster version 10.
+    pub stamp: Option<Stamp>,
+    /// Without a stamp, this is all that shows whether it was in a copy.
+    pub address: Option<String>,
+}
+
 impl Stamp {
     /// For the [seat](crate::Seat::receipt) of the member that has this name.
     pub fn receipt(self, name: &str) -> Vec<u8> {
