@@ -8,6 +8,7 @@
 
 mod admin;
 mod admission;
+pub mod applier;
 mod heat;
 mod jobs;
 mod patterns;
@@ -32,7 +33,7 @@ pub use epochal_coordinator::{
     NewJob, RunId, Switch,
 };
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
-pub use epochal_routes::{Phase, Timing, messages::LARGE_SLICE_BYTES};
+pub use epochal_routes::{Phase, Timing};
 pub use epochal_search::{
     Frequency, PooledStatistics, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object,
     occurrences, rank_objects, windows,

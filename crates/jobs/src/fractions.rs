@@ -5,7 +5,7 @@
 
 use crate::Step;
 use epochal_dsl::failure::Result;
-use epochal_gateway::{ReadOptions, Reader};
+use epochal_gateway::Reader;
 use epochal_model::{Account, Field, FieldKind, Fractions, IndexId, IndexTemplate, Schema, Variety, Write};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Numbers, new_numbers};
@@ -40,7 +40,7 @@ impl NewNumbers {
         let look_up = |reader: Reader| async move {
             Ok((Vec::from_iter(names.iter().map(|name| reader.index(name).ok())), reader.templates().to_vec()))
         };
-        let (indexes, templates) = step.gateway().read(of_the_present(step), look_up).await?.value;
+        let (indexes, templates) = step.gateway().read(step.fresh(), look_up).await?.value;
         let (mut found, blank) = (BTreeMap::new(), Schema::default());
         for ((name, sources), index) in sources.into_iter().zip(indexes) {
             let schema = match &index {
@@ -69,10 +69,6 @@ impl NewNumbers {
         };
         self.0.iter().any(|(path, numbers)| numbers.has_whole && !is_number(path))
     }
-}
-
-fn of_the_present(step: &Step) -> ReadOptions {
-    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
 }
 
 fn holds_fractions(field: &Field) -> bool {
@@ -111,7 +107,7 @@ impl Seen {
             return Ok(());
         }
         let list = |reader: Reader| async move { Ok(reader.indexes()) };
-        let indexes = step.gateway().read(of_the_present(step), list).await?.value;
+        let indexes = step.gateway().read(step.fresh(), list).await?.value;
         let schemas = BTreeMap::from_iter(indexes.iter().map(|index| (index.id, &index.schema)));
         let with_kind = |(path, numbers): (String, Numbers)| {
             let fields = || sources.iter().map(|id| Some(schemas.get(id)?.find(&path)?.1));

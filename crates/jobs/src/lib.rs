@@ -18,7 +18,6 @@ mod changes;
 mod fractions;
 mod job;
 mod live;
-mod provenance;
 mod route;
 mod run;
 mod runner;

@@ -5,7 +5,8 @@ use epochal_api::request::{Deadline, Request};
 use epochal_api::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
-use epochal_gateway::{Bookmark, Gateway, JobEffect, JobInfo, JobRequest, Pin, Work};
+use epochal_gateway::applier::{Applier, Source};
+use epochal_gateway::{Bookmark, Gateway, JobEffect, JobInfo, JobRequest, Pin, ReadOptions, Work};
 use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey};
 use epochal_platform::Backoff;
 use hyper::{HeaderMap, Method, Uri};
@@ -165,6 +166,11 @@ impl Step {
         self.sent.deadline.left()
     }
 
+    /// For a read of the present.
+    pub fn fresh(&self) -> ReadOptions {
+        ReadOptions { min_epoch: None, pin: None, timeout: self.time_left() }
+    }
+
     /// The `took` of its answer.
     pub fn took_ms(&self) -> u64 {
         (self.began.0.elapsed() + self.began.1).as_millis() as u64
@@ -185,6 +191,13 @@ impl Step {
     /// A key that no batch has had. It only keeps a batch from being applied after the step has ended.
     pub fn fresh_key(&self) -> Option<IdempotencyKey> {
         self.key_of_batch(|_| self.sent.random_key().key.to_string(), &[])
+    }
+
+    /// What it applies another's changes with.
+    pub fn applier<'a>(&'a self, source: Source<'a>) -> Applier<'a> {
+        let (Sent { gateway, account, .. }, deadline) = (&self.sent, Instant::now() + self.time_left());
+        let (fresh_key, is_cancelled) = (Box::new(|| self.fresh_key()), Box::new(|| self.is_cancelled()));
+        Applier { gateway, account, source, deadline, fresh_key, is_cancelled }
     }
 
     /// Has something done in the very epoch in which the cursor of this step is kept, and only then.

@@ -34,6 +34,13 @@ pub struct DocumentChange {
     pub original_seq: Since<9, Option<Seq>>,
 }
 
+/// The version that it has made.
+impl From<DocumentChange> for crate::Document {
+    fn from(DocumentChange { id, epoch, seq, version, routing, source, .. }: DocumentChange) -> Self {
+        Self { id, version, seq, epoch, routing, source, original_epoch: Since(None), cost: Since(0) }
+    }
+}
+
 impl DocumentChange {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {

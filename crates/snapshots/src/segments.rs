@@ -5,7 +5,7 @@ use crate::history::Replacements;
 use crate::store::{Store, fault, sha256};
 use crate::timeline::{Reading, TOLERANCE};
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{ChangePage, ReadOptions, Reader, WantedChanges};
+use epochal_gateway::{ChangePage, Reader, WantedChanges};
 use epochal_jobs::Step;
 use epochal_model::{
     Account, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, ErrorKind, Index, IndexId, LogTime,
@@ -76,7 +76,7 @@ impl Survey {
     async fn take(step: &Step, after: Epoch) -> Result<Survey> {
         let copies = step.gateway().copies();
         let survey = |reader: Reader| async move { Ok(Survey::by(&reader, after, copies).await) };
-        step.gateway().read_for(&step.request().account.part(), fresh(step), survey).await?.value
+        step.gateway().read_for(&step.request().account.part(), step.fresh(), survey).await?.value
     }
 
     async fn by(reader: &Reader, after: Epoch, copies: usize) -> Result<Survey> {
@@ -278,10 +278,6 @@ fn digest(changes: &[DocumentChange]) -> u64 {
     changes.iter().map(of_one).fold(0, u64::wrapping_add)
 }
 
-pub fn fresh(step: &Step) -> ReadOptions {
-    ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() }
-}
-
 /// Reads an index's changes between two epochs.
 struct Pages<'a> {
     step: &'a Step,
@@ -301,7 +297,7 @@ impl Pages<'_> {
         while self.wanted.from.epoch < self.through {
             let (step, wanted, account) = (self.step, self.wanted, self.step.request().account.part());
             let read = |reader: Reader| async move { reader.changes(wanted).await };
-            let ChangePage { mut changes, next, .. } = match step.gateway().read_for(&account, fresh(step), read).await
+            let ChangePage { mut changes, next, .. } = match step.gateway().read_for(&account, step.fresh(), read).await
             {
                 // The next try finds that changes are lost.
                 Err(error) if error.kind == ErrorKind::ChangesGone => {
@@ -320,17 +316,7 @@ impl Pages<'_> {
 }
 
 fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8>, Mappings)> {
-    let as_document = |DocumentChange { id, epoch, seq, version, routing, source, .. }| Document {
-        id,
-        version,
-        seq,
-        epoch,
-        routing,
-        source,
-        original_epoch: Default::default(),
-        cost: Default::default(),
-    };
-    let documents = Vec::from_iter(changes.into_iter().map(as_document));
+    let documents = Vec::from_iter(changes.into_iter().map(Document::from));
     let (plain, mappings) = render(index, &documents)?;
     let mut text = Vec::with_capacity(plain.len() + 24 * documents.len());
     for (document, line) in documents.iter().zip(lines(&plain)) {

@@ -5,7 +5,6 @@
 
 use super::{ByQuery, Destination, Plan, Task};
 use crate::fractions::{NewNumbers, Seen};
-use crate::provenance::vouch_for;
 use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
@@ -433,14 +432,14 @@ impl Run<'_> {
             };
             progress.counts.batches += 1;
             self.step.count(count);
-            let mut unpaid = Vec::new();
+            let (mut unpaid, gateway, timeout) = (Vec::new(), self.step.gateway().clone(), self.step.time_left());
             for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
                 match &outcome.result {
                     Err(error)
                         if is_too_costly(error)
                             && job.script.is_none()
                             && matches!(job.task, Task::Copy(_))
-                            && vouch_for(self.step, &mut write, &source, written).await? =>
+                            && gateway.vouch_for(&mut write, &source, written, timeout).await? =>
                     {
                         unpaid.push((write, written));
                     }

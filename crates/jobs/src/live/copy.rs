@@ -2,31 +2,21 @@
 
 use crate::Step;
 use crate::fractions::{NewNumbers, Seen};
-use crate::provenance::vouch_for;
-use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{ChangePage, LARGE_SLICE_BYTES, ReadOptions, Reader, WantedChanges};
-use epochal_model::cost::is_too_costly;
+use epochal_gateway::applier::{Applier, Destination, Mirrored, Source};
+use epochal_gateway::{ChangePage, Reader, WantedChanges};
 use epochal_model::{
-    Action, Change, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Expect,
-    ExternalVersion, Extras, Index, IndexId, Original, PartitionId, Partitioning, Quota, Seq, Slot, Write,
+    Action, Change, ChangePosition, ChangeSlice, Document, Epoch, Error, Index, IndexId, PartitionId, Partitioning,
+    Quota, Seq,
 };
 use epochal_platform::in_proportion_to;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A batch is light, so that the coordinator has it wait behind no large bulk, and no edit waits long behind it.
-const BATCH_WRITES: usize = 250;
-const BATCH_BYTES: usize = 128 << 10;
-/// More than a write takes in a slice, besides its id, its routing and its source.
-const BYTES_FOR_A_WRITE: usize = 128;
-const MAX_BATCHES_AT_ONCE: usize = 64;
 /// Of each partition in a step: some four batches, which are written one after another.
 const SCAN_BYTES: usize = 384 << 10;
 const MAX_SCAN_BYTES: usize = 16 << 20;
@@ -41,6 +31,17 @@ const MAX_CHANGE_BYTES: usize = 8 << 20;
 pub struct Indexes {
     pub source: (String, IndexId),
     pub destination: (String, IndexId),
+}
+
+impl Indexes {
+    fn batches(&self, versions: impl Iterator<Item = Document>, partitions: Partitioning) -> Vec<Vec<Mirrored>> {
+        let destination = Destination::Mirror(&self.destination.0, self.destination.1);
+        Applier::batches(versions.map(|it| destination.write_of(it)).collect(), Some(partitions))
+    }
+
+    fn blame(&self, error: Error) -> Failure {
+        Failure::from(error).about(&self.destination.0)
+    }
 }
 
 /// The documents and deletes that have yet to be copied, of those that were written before the source was followed.
@@ -173,9 +174,6 @@ pub struct Copied {
     pub has_caught_up: bool,
 }
 
-/// A write, with the epoch of its original.
-type Copy = (Write, Epoch);
-
 /// It leaves the position and the scan as they were if it fails, but adds to `created` in any case.
 pub async fn step(
     step: &mut Step,
@@ -202,14 +200,14 @@ pub async fn step(
         };
         Ok((source, page, scanned, reader.partitions()?))
     };
-    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
     let (source, ChangePage { changes, next, has_more }, mut scanned, partitions) =
-        step.gateway().read_for(&account, options, read).await?.value;
+        step.gateway().read_for(&account, step.fresh(), read).await?.value;
 
     let documents = scanned.as_mut().map(|it| std::mem::take(&mut it.documents)).unwrap_or_default();
     let documents_scanned = documents.len();
     let changes_read = changes.iter().filter(|change| change.change != Change::NotFound).count() as u64;
-    let mut batches = in_proportion_to(account.charged(), || batches(indexes, partitions, changes, documents));
+    let versions = changes.into_iter().map(Document::from).chain(documents);
+    let mut batches = in_proportion_to(account.charged(), || indexes.batches(versions, partitions));
     let writes = Vec::from_iter(batches.iter().flatten().map(|(write, _)| write));
     let new = NewNumbers::of(step, &account, writes).await?;
     let is_in_doubt = new.are_in_doubt(Some(&source.schema));
@@ -226,14 +224,13 @@ pub async fn step(
     }
     fractions.tell(new, &source.schema, batches.iter_mut().flatten().map(|(write, _)| write));
     // The scan adds a batch for each partition to an epoch, and the changes go along as fast as they have come.
-    let rounds = scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(BATCH_WRITES * it.width.max(1)).max(1));
+    let rounds =
+        scanned.as_ref().map_or(1, |it| documents_scanned.div_ceil(Applier::BATCH_WRITES * it.width.max(1)).max(1));
     // Its gateway lets only so many bytes of writes wait, and has clients too.
     let largest = batches.iter().map(|batch| batch.iter().map(|(write, _)| write.action.bytes()).sum()).max();
-    let room = Quota::Bodies.of(step.gateway().memory()) / 2 / BATCH_BYTES.max(largest.unwrap_or(0));
-    let at_once = batches.len().div_ceil(rounds).min(room).clamp(1, MAX_BATCHES_AT_ONCE);
-    let tally = Tally { created, batches: AtomicU64::new(0) };
-    let writes = Vec::from_iter(batches.into_iter().map(|batch| write(step, &source, batch, &tally)));
-    stream::iter(writes).buffer_unordered(at_once).try_collect::<()>().await?;
+    let room = Quota::Bodies.of(step.gateway().memory()) / 2 / Applier::BATCH_BYTES.max(largest.unwrap_or(0));
+    let at_once = batches.len().div_ceil(rounds).min(room).clamp(1, Applier::BATCHES_AT_ONCE);
+    step.applier(Source::Index(&source, created)).apply(batches, at_once).await.map_err(|it| indexes.blame(it))?;
 
     step.count(if only_looks { 0 } else { documents_scanned });
     *position = next;
@@ -256,8 +253,7 @@ fn changes_of(step: &Step, indexes: &Indexes, from: ChangePosition) -> WantedCha
 pub async fn has_many_changes(step: &Step, indexes: &Indexes, from: ChangePosition) -> Option<bool> {
     let (account, wanted) = (step.request().account.part(), changes_of(step, indexes, from));
     let read = |reader: Reader| async move { Ok(reader.changes(wanted).await?.has_more) };
-    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-    Some(step.gateway().read_for(&account, options, read).await.ok()?.value)
+    Some(step.gateway().read_for(&account, step.fresh(), read).await.ok()?.value)
 }
 
 /// Replaces some more of the destination's documents and deletes with deletes of the version 0. Returns the rest of them, and
@@ -269,100 +265,14 @@ pub async fn clear(step: &Step, indexes: &Indexes, scan: &Scan) -> Result<(Scan,
         let destination = super::find(&reader, &indexes.destination)?;
         Ok((scan.next(&reader, &destination, SCAN_BYTES, usize::MAX).await?, destination, reader.partitions()?))
     };
-    let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-    let read = step.gateway().read_for(&account, options, read).await?;
+    let read = step.gateway().read_for(&account, step.fresh(), read).await?;
     let (Scanned { documents, rest, .. }, destination, partitions) = read.value;
     let deletes = documents.into_iter().filter(|it| it.source.is_some() || it.version > 0).map(|it| Document {
         version: 0,
         source: None,
         ..it
     });
-    let tally = Tally { created: &AtomicU64::new(0), batches: AtomicU64::new(0) };
-    for batch in batches(indexes, partitions, Vec::new(), deletes.collect()) {
-        write(step, &destination, batch, &tally).await?;
-    }
+    let (created, batches) = (AtomicU64::new(0), indexes.batches(deletes, partitions));
+    step.applier(Source::Index(&destination, &created)).apply(batches, 1).await.map_err(|it| indexes.blame(it))?;
     Ok((rest, read.epoch))
-}
-
-/// No two of their writes are of one document, so they may be applied in any order. A document that was scanned has had
-/// no change. Only a large document makes a large slice, since a busy partition lets all small ones go first.
-fn batches(
-    indexes: &Indexes,
-    partitions: Partitioning,
-    changes: Vec<DocumentChange>,
-    documents: Vec<Document>,
-) -> Vec<VecDeque<Copy>> {
-    let mut later = BTreeSet::new();
-    let mut is_last = Vec::from_iter(changes.iter().rev().map(|change| later.insert(&change.id)));
-    let last_changes = changes.into_iter().filter(|_| is_last.pop() == Some(true));
-    let changed = last_changes.map(|DocumentChange { id, epoch, seq, version, routing, source, .. }| Document {
-        id,
-        version,
-        seq,
-        epoch,
-        routing,
-        source,
-        original_epoch: Since(None),
-        cost: Since(0),
-    });
-    let mut batches = Vec::<VecDeque<Copy>>::new();
-    let (mut bytes, mut slices) = (0, BTreeMap::new());
-    for document in changed.chain(documents) {
-        let original = Since(Some(Original { seq: document.seq, epoch: document.shown_epoch() }));
-        let Document { id, version, epoch, routing, source, .. } = document;
-        let action = source.map_or(Action::Delete, Action::Index);
-        let partition = partitions.partition_of(Slot::of(&id));
-        let in_slice = BYTES_FOR_A_WRITE + id.len() + routing.as_ref().map_or(0, String::len) + action.bytes();
-        let makes_large = slices.get(&partition).is_some_and(|slice| slice + in_slice >= LARGE_SLICE_BYTES);
-        if makes_large || batches.last().is_none_or(|last| last.len() >= BATCH_WRITES || bytes >= BATCH_BYTES) {
-            batches.push(VecDeque::new());
-            (bytes, slices) = Default::default();
-        }
-        bytes += action.bytes();
-        *slices.entry(partition).or_insert(0) += in_slice;
-        let version = Some(ExternalVersion { number: version, may_repeat: true });
-        let extras = Some(Box::new(Extras { version, routing, mirrors: Since(true), original, ..Extras::default() }));
-        let expect = Expect::Same(indexes.destination.1);
-        let write = Write { index: indexes.destination.0.clone(), expect, id: Some(id), action, if_seq: None, extras };
-        batches.last_mut().expect("there is one by now").push_back((write, epoch));
-    }
-    batches
-}
-
-/// What the batches of one step have done so far.
-struct Tally<'a> {
-    created: &'a AtomicU64,
-    batches: AtomicU64,
-}
-
-async fn write(step: &Step, source: &Arc<Index>, mut left: VecDeque<Copy>, tally: &Tally<'_>) -> Result<()> {
-    let (gateway, account) = (step.gateway(), step.request().account.part());
-    let mut at_once = left.len();
-    while !left.is_empty() {
-        let batch = Vec::from_iter(left.iter().take(at_once).map(|(write, _)| write.clone()));
-        let (count, written_before) = (batch.len(), tally.batches.load(Relaxed));
-        let outcomes = match gateway.write_for(&account, batch, step.fresh_key(), step.time_left()).await {
-            // The room has gone to others of its step.
-            Err(Error { kind: ErrorKind::Overloaded, .. }) if tally.batches.load(Relaxed) > written_before => continue,
-            outcomes => outcomes?,
-        };
-        tally.batches.fetch_add(1, Relaxed);
-        let mut unpaid = Vec::new();
-        for ((mut write, written), outcome) in left.drain(..count).zip(outcomes) {
-            match outcome.result {
-                Ok(written) => _ = tally.created.fetch_add(u64::from(written.change == Change::Created), Relaxed),
-                Err(error) if is_too_costly(&error) && vouch_for(step, &mut write, source, written).await? => {
-                    unpaid.push((write, written));
-                }
-                Err(Error { kind: ErrorKind::NoRoom, .. }) if count > 1 => unpaid.push((write, written)),
-                Err(error) => {
-                    let reason = format!("the document [{}] cannot be copied: {error}", outcome.id);
-                    return Err(Failure::from(error.kind.because(reason)).about(&write.index));
-                }
-            }
-        }
-        at_once = (count - unpaid.len()).max(1);
-        left.extend(unpaid);
-    }
-    Ok(())
 }

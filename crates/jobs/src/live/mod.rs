@@ -19,7 +19,7 @@ use epochal_api::request::Request;
 use epochal_api::shared::{count_documents, create_like, is_still_like};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
-use epochal_gateway::{Followed, JobEffect, ReadOptions, Reader, Switch, WAIT_OF_A_MIRROR};
+use epochal_gateway::{Followed, JobEffect, Reader, Switch, WAIT_OF_A_MIRROR};
 use epochal_model::{ChangePosition, Epoch, ErrorKind, Index, IndexId, check_index_name};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -135,7 +135,6 @@ impl Job for LiveReindex {
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<LiveProgress>> {
         let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
-        let options = || ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
         let define = |reader: Reader| {
             let source = epochal_api::names::whole_index(&reader, &this.source)?;
             let like = this.lacks_destination(&reader, &source, first_seen)?.then(|| source.clone());
@@ -147,7 +146,7 @@ impl Job for LiveReindex {
         };
         let (ref source, reading, may_discard) = loop {
             let (source, reading, like, earlier) =
-                request.read(options(), |reader| async { own_fault(define(reader)) }).await?.value?;
+                request.read(step.fresh(), |reader| async { own_fault(define(reader)) }).await?.value?;
             if let Some((made, original)) = earlier
                 && !is_still_like(&request, &made, self.differences.clone(), original).await?
             {
@@ -163,7 +162,7 @@ impl Job for LiveReindex {
             }
         };
         let look = |reader: Reader| async move { own_fault(this.check_indexes(&reader, source).await) };
-        let (indexes, total) = request.read(options(), look).await?.value?;
+        let (indexes, total) = request.read(step.fresh(), look).await?.value?;
         step.ask_for(match may_discard {
             true => JobEffect::CopyToNew(indexes.source.1, indexes.destination.1),
             false => JobEffect::Follow(Followed::Copied(indexes.source.1, indexes.destination.1)),
@@ -197,8 +196,7 @@ impl Job for LiveReindex {
                     }
                     own_fault(check_empty(&reader, destination).await.map(|()| source))
                 };
-                let options = ReadOptions { min_epoch: None, pin: None, timeout: step.time_left() };
-                let source = step.request().read(options, look).await?.value?;
+                let source = step.request().read(step.fresh(), look).await?.value?;
                 if let Some(reading) = progress.reading.take() {
                     reading.check(&source)?;
                     step.ask_for(JobEffect::CarryFields(reading.epoch));

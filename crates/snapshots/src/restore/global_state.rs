@@ -2,7 +2,6 @@
 
 use crate::endpoints::headers_of_a_restore;
 use crate::format::Definitions;
-use crate::segments::fresh;
 use epochal_api::request::Request;
 use epochal_api::shared::{SAVED_RULES_HEADER, read_template};
 use epochal_dsl::failure::Result;
@@ -33,7 +32,7 @@ pub async fn read(step: &Step, saved: &Definitions) -> Result<GlobalState> {
 /// The name of a template or a script that the cluster has with another definition.
 pub async fn first_replaced(step: &Step, saved: &Definitions) -> Result<Option<String>> {
     let read = |reader: Reader| async move { Ok(Definitions::read(&reader, &[], 1, true)) };
-    let present = step.request().read(fresh(step), read).await?.value;
+    let present = step.request().read(step.fresh(), read).await?.value;
     let replaces = |saved: &&Json| {
         present.templates.as_array().into_iter().flatten().any(|present| {
             ["api", "name"].iter().all(|key| present[key] == saved[key])

@@ -4,28 +4,19 @@ use super::Plan;
 use crate::format::*;
 use crate::store::Store;
 use bytes::Bytes;
-use epochal_compat::Since;
 use epochal_dsl::failure::Result;
+use epochal_gateway::applier::{Applier, Destination, Mirrored, Source};
 use epochal_jobs::Step;
 use epochal_json::Raw;
-use epochal_model::{
-    Account, Action, Epoch, Error, ErrorKind, Expect, ExternalVersion, Extras, FillToken, Write, WriteOutcome,
-};
+use epochal_model::{Document, Epoch, FillToken};
 use epochal_platform::in_proportion_to;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-/// A batch is light, so that no client's edit waits long behind it.
-const BATCH_WRITES: usize = 250;
-const BATCH_BYTES: usize = 128 << 10;
-pub const BATCHES_AT_ONCE: usize = 64;
 const PIECES_AT_ONCE: usize = 8;
 const SPANS_FOR_A_STEP: usize = 64;
 const BYTES_FOR_A_STEP: usize = 32 << 20;
-/// Between the tries of a batch that a busy cluster refuses.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -114,71 +105,25 @@ async fn load_piece(
     let writes =
         Vec::from_iter(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(token, &text)));
     let count = writes.len();
-    write_all(step, writes, BATCHES_AT_ONCE / PIECES_AT_ONCE).await.map(|()| count)
+    let at_once = Applier::BATCHES_AT_ONCE / PIECES_AT_ONCE;
+    step.applier(Source::Backup).apply(Applier::batches(writes, None), at_once).await?;
+    Ok(count)
 }
 
 impl Line<'_> {
-    pub fn into_write(self, token: FillToken, text: &Bytes) -> Write {
-        let version = Some(ExternalVersion { number: self.version, may_repeat: true });
-        let extras =
-            Some(Box::new(Extras { version, routing: self.routing, mirrors: Since(true), ..Extras::default() }));
-        let action =
-            self.source.map_or(Action::Delete, |source| Action::Index(text.slice_ref(source.get().as_bytes())));
-        Write { index: token.to_string(), expect: Expect::Index, id: Some(self.id), action, if_seq: None, extras }
-    }
-}
-
-/// No two of them may be of one document.
-pub async fn write_all(step: &Step, writes: Vec<Write>, at_once: usize) -> Result<()> {
-    let (mut batches, mut bytes) = (Vec::<Vec<Write>>::new(), 0);
-    for write in writes {
-        bytes += write.action.bytes();
-        match batches.last_mut() {
-            Some(batch) if batch.len() < BATCH_WRITES && bytes <= BATCH_BYTES => batch.push(write),
-            _ => {
-                bytes = write.action.bytes();
-                batches.push(vec![write]);
-            }
-        }
-    }
-    let writes = Vec::from_iter(batches.into_iter().map(|batch| write_batch(step, batch)));
-    stream::iter(writes).buffer_unordered(at_once).try_collect().await
-}
-
-async fn write_batch(step: &Step, batch: Vec<Write>) -> Result<()> {
-    let (gateway, unlimited) = (step.gateway(), Account::unlimited());
-    let send = || async {
-        gateway.write_for(&step.request().account.part(), batch.clone(), step.fresh_key(), step.time_left()).await
-    };
-    let outcomes = match until_admitted(step, send).await {
-        Err(error) if error.kind == ErrorKind::OverBudget => Vec::new(),
-        outcomes => outcomes?,
-    };
-    let is_done = |place: usize| outcomes.get(place).is_some_and(|outcome| outcome.result.is_ok());
-    // Some cluster has accepted each, so one that is refused is sent alone, and is held to no limit on its cost.
-    for (_, write) in batch.into_iter().enumerate().filter(|&(place, _)| !is_done(place)) {
-        let outcomes =
-            until_admitted(step, || gateway.restore(&unlimited, write.clone(), step.fresh_key(), step.time_left()))
-                .await?;
-        for WriteOutcome { id, result, .. } in outcomes {
-            result.map_err(|error| error.kind.because(format!("the document [{id}] cannot be restored: {error}")))?;
-        }
-    }
-    Ok(())
-}
-
-/// Its own siblings may hold the room that a batch lacks. If it failed, the step would send all of them again.
-async fn until_admitted<T, F>(step: &Step, send: impl Fn() -> F) -> std::result::Result<T, Error>
-where
-    F: Future<Output = std::result::Result<T, Error>>,
-{
-    let mut backoff = epochal_platform::Backoff(Duration::from_millis(40), LONGEST_PAUSE);
-    let may_wait = || step.time_left() > 2 * LONGEST_PAUSE && !step.is_cancelled();
-    loop {
-        match send().await {
-            Err(error) if error.kind == ErrorKind::Overloaded && may_wait() => {}
-            outcome => return outcome,
-        }
-        tokio::time::sleep(backoff.pause()).await;
+    pub fn into_write(self, token: FillToken, text: &Bytes) -> Mirrored {
+        let (Line { epoch, id, version, routing, source, .. }, (original_epoch, cost)) = (self, Default::default());
+        let source = source.map(|source| text.slice_ref(source.get().as_bytes()));
+        // A backup has no seqs.
+        Destination::Fill(token).write_of(Document {
+            id,
+            version,
+            seq: 0,
+            epoch,
+            routing,
+            source,
+            original_epoch,
+            cost,
+        })
     }
 }

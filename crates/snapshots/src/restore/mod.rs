@@ -19,7 +19,6 @@ use crate::mappings::{
     with_first_options,
 };
 use crate::repository::{Repository, names_in};
-use crate::segments::fresh;
 use crate::store::{Store, fault};
 use crate::{Settings, alarm, continuous};
 use epochal_api::LATE_INDEX_OPTIONS;
@@ -179,7 +178,7 @@ impl Job for Restore {
             let aliases = BTreeSet::from_iter(reader.aliases().map(|(alias, _)| &alias.name));
             Ok(chosen.iter().map(|it| it.0.clone()).find(|name| aliases.contains(name) || reader.index(name).is_ok()))
         };
-        if let Some(name) = step.request().read(fresh(step), taken).await?.value {
+        if let Some(name) = step.request().read(step.fresh(), taken).await?.value {
             return Err(self.refusal(&format!(
                 "cannot restore index [{name}] because an index or an alias of that name exists; delete it, or give a \
                  [rename_pattern] and a [rename_replacement]"
@@ -466,7 +465,7 @@ async fn send(step: &Step, url: &str, body: &Json) -> Result<()> {
 
 async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {
     let look = |reader: Reader| async move { Ok(reader.index(name).ok().map(|index| index.id)) };
-    Ok(step.request().read(fresh(step), look).await?.value)
+    Ok(step.request().read(step.fresh(), look).await?.value)
 }
 
 /// An index is known by its place among the new names. A run of another build may have read the renaming otherwise.
@@ -475,7 +474,7 @@ async fn check_names(step: &Step, plan: &Plan, made: &[IndexId]) -> Result<()> {
         let planned = BTreeMap::from_iter(made.iter().zip(&plan.chosen).map(|(id, (name, _))| (id, name)));
         Ok(reader.indexes().iter().all(|index| planned.get(&index.id).is_none_or(|name| **name == index.name)))
     };
-    match step.request().read(fresh(step), look).await?.value {
+    match step.request().read(step.fresh(), look).await?.value {
         true => Ok(()),
         false => Err(Failure::illegal("a gateway of another release has begun it under other names, so send it again")),
     }
@@ -499,7 +498,7 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
         Ok(reader.index(&token.to_string()).is_ok_and(|index| index.schema.write_block().is_some()))
     };
     // Then an earlier try has done all of it, and a block may refuse the same again.
-    if !saved.write_blocks.is_empty() && step.request().read(fresh(step), look).await?.value {
+    if !saved.write_blocks.is_empty() && step.request().read(step.fresh(), look).await?.value {
         return Ok(());
     }
     // One that was unfinished stays so, and must not stay hidden.
@@ -526,7 +525,7 @@ async fn reveal(step: &Step, plan: &Plan, progress: &Progress) -> Result<Stage<P
             let revealed = reader.indexes().into_iter().filter(|it| !reader.is_hidden(it));
             Ok(revealed.filter(|it| progress.made.contains(&it.id)).count())
         };
-        if !failure.is_final() || step.request().read(fresh(step), look).await?.value < progress.count {
+        if !failure.is_final() || step.request().read(step.fresh(), look).await?.value < progress.count {
             return Err(failure);
         }
     }
@@ -555,10 +554,10 @@ async fn discard(step: &Step, progress: &Progress) -> Result<()> {
         });
         Ok(Vec::from_iter(own))
     };
-    for name in step.request().read(fresh(step), look).await?.value {
+    for name in step.request().read(step.fresh(), look).await?.value {
         let look =
             |reader: Reader| std::future::ready(Ok(reader.index(&name).is_ok_and(|it| it.schema.is_read_only())));
-        if step.request().read(fresh(step), look).await?.value {
+        if step.request().read(step.fresh(), look).await?.value {
             send(step, &format!("/{}/_settings", segment(&name)), &json!({"blocks.read_only": null})).await?;
         }
         match fenced(step).delete_index(&name, None, step.time_left()).await {

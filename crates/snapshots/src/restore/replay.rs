@@ -1,21 +1,22 @@
 //! Writes a log's changes to the hidden indexes.
 //!
 //! Only the order of each document's own changes matters. So the documents are dealt out to *lanes*, which wait neither for
-//! each other nor for the store. Of a document's changes that are waiting together, only the last is written.
+//! each other nor for the store.
 //!
 //! A mapping cannot be taken back, and a step may be taken again. So a step ends before any index needs a second one.
 
-use super::load::{BATCHES_AT_ONCE, Line, room, write_all};
+use super::load::{Line, room};
 use super::{Origin, Plan};
 use crate::format::*;
 use crate::store::Store;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_gateway::applier::{Applier, Mirrored, Source};
 use epochal_jobs::Step;
 use epochal_model::{Epoch, FillToken, IndexId, Slot, Write};
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde_json::Value as Json;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -39,7 +40,7 @@ struct Stretch {
     at: (Epoch, Offset),
     place: usize,
     mapping: Mapping,
-    by_lane: [Vec<Write>; LANES],
+    by_lane: [Vec<Mirrored>; LANES],
 }
 
 #[derive(PartialEq)]
@@ -109,7 +110,7 @@ async fn write_until_remapped(
             given.insert(place, mapping);
             for (lane, writes) in lanes.iter().zip(by_lane) {
                 *count += writes.len() as u64;
-                let bytes: usize = writes.iter().map(|write| 2 * size_of::<Write>() + write.action.bytes()).sum();
+                let bytes: usize = writes.iter().map(|(write, _)| 2 * size_of::<Write>() + write.action.bytes()).sum();
                 let permit = room.clone().acquire_many_owned(bytes.min(max_bytes) as u32).await;
                 lane.send((writes, permit.expect("it is never closed"))).map_err(|_| Failure::panic())?;
             }
@@ -122,22 +123,15 @@ async fn write_until_remapped(
     Ok(try_join(deal, try_join_all(writers)).await?.0)
 }
 
-async fn write_lane(step: &Step, mut lane: UnboundedReceiver<(Vec<Write>, OwnedSemaphorePermit)>) -> Result<()> {
+async fn write_lane(step: &Step, mut lane: UnboundedReceiver<(Vec<Mirrored>, OwnedSemaphorePermit)>) -> Result<()> {
     let mut waiting = Vec::new();
     while lane.recv_many(&mut waiting, usize::MAX).await > 0 {
         let mut writes = Vec::new();
         waiting.iter_mut().for_each(|(more, _)| writes.append(more));
-        write_all(step, last_of_each(writes), BATCHES_AT_ONCE / LANES).await?;
+        step.applier(Source::Backup).apply(Applier::batches(writes, None), Applier::BATCHES_AT_ONCE / LANES).await?;
         waiting.clear();
     }
     Ok(())
-}
-
-fn last_of_each(mut writes: Vec<Write>) -> Vec<Write> {
-    let mut later = HashSet::with_capacity(writes.len());
-    let mut is_last = Vec::from_iter(writes.iter().rev().map(|write| later.insert((&write.index, &write.id))));
-    writes.retain(|_| is_last.pop() == Some(true));
-    writes
 }
 
 impl Log<'_> {
@@ -177,7 +171,7 @@ impl Log<'_> {
                 changes =
                     BTreeMap::from_iter(changes.into_iter().map(|it| (it.id.clone(), it))).into_values().collect();
             }
-            let mut by_mapping = BTreeMap::<_, [Vec<Write>; LANES]>::new();
+            let mut by_mapping = BTreeMap::<_, [Vec<Mirrored>; LANES]>::new();
             for change in changes {
                 let lanes = by_mapping.entry(change.mapping.unwrap_or(u64::MAX)).or_default();
                 lanes[usize::from(Slot::of(&change.id).0) % LANES].push(change.into_write(token, &text));
