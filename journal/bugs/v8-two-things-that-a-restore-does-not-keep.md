@@ -27,7 +27,7 @@ The tests are `a_text_that_gave_up_its_frequencies_later_keeps_its_scores` and `
 A test of these fixes found three more. Each has its script in `testing/reproducers`.
 
 - `restore_gives_an_alias_early.py`: an index that had both kinds of alias was given its own by a separate request, and so before the other indexes were loaded. Later would not have been one epoch either.
-  That was undone, so such an index gets its aliases with all others and reserves none. This stays open: `unfinished_index_with_an_alias_frees_the_others.py`.
+  That was undone, so such an index gets its aliases with all others and reserves none. This stayed open until version 10, whose fills have *withheld* aliases: reserved like the others, never given, and kept when the fill ends unfinished. The test is `unfinished_index_with_an_alias_frees_the_others.py`.
 - `unchanged_mapping_is_refused_during_a_restore.py`: the option was changed only after the documents. It now is before clients are let in.
 - `restore_reorders_hits_after_index_options_are_taken_back.py`: only the change to `docs` was saved, and not the one from it.
 

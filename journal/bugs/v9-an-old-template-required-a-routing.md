@@ -10,4 +10,5 @@
 
 **What it cost.** Nothing.
 
-**What is still open.** `restored_old_template_requires_a_routing.py` shows the restored template, and is expected to fail. One that is restored before the upgrade is finished requires no routing.
+**Restored templates, in 0.10.** A saved template now says if its `_routing` is only text, and a backup without rules of analysis is from a release that kept no `_routing`. To strip the text was the first idea, and would have had `epochal restore` take the cluster's own template for another.
+A backup that 0.9 has made cannot tell the two kinds apart, and its routing is obeyed, since to drop one that was meant would let misplaced documents in. The test is `restored_old_template_requires_a_routing.py`.

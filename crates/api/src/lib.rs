@@ -39,7 +39,7 @@ pub mod shared {
     pub use crate::batches::Batches;
     pub use crate::manage::indexes;
     pub use crate::manage::indexes::{create_like, is_still_like};
-    pub use crate::manage::templates::{SAVED_RULES_HEADER, read as read_template};
+    pub use crate::manage::templates::{IGNORES_ROUTING_HEADER, SAVED_RULES_HEADER, read as read_template};
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents, count_named};
     pub use crate::table::{Cell, Table};

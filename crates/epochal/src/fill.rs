@@ -100,7 +100,9 @@ impl Job {
         let own = self.index(name);
         // An old backup may have those of other restores.
         aliases.retain(|alias, _| !Alias::is_of_a_restore(alias));
-        definition["fill"] = json!({"token": own.token.to_string(), "phase": phase.name(), "aliases": aliases});
+        let fill = &mut definition["fill"];
+        (fill["token"], fill["phase"], fill["aliases"]) =
+            (own.token.to_string().into(), phase.name().into(), aliases.into());
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
         match gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {

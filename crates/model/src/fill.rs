@@ -5,6 +5,7 @@
 //! new token fences off every request that was sent with the old one, however long it is held up on its way.
 
 use crate::{Alias, IndexId};
+use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +20,8 @@ pub struct Fill {
     pub phase: FillPhase,
     /// The index gets these when it is complete. Until then, no index can be made under their names.
     pub aliases: Vec<Alias>,
+    /// The names of those that it never gets, since its saved index had only reserved them. They outlast an unfinished end.
+    pub withheld: Since<10, Vec<String>>,
 }
 
 impl Fill {

@@ -95,9 +95,13 @@ pub fn saved_aliases(definition: &Json) -> Map<String, Json> {
 }
 
 /// Whether those are names that an unfinished index had reserved, so that its fill must be abandoned and not finished.
-/// A fill gives all of its aliases or none, and those that the index had matter more.
 pub fn only_reserves(definition: &Json) -> bool {
     reserved_aliases(definition).next().is_some() && definition["aliases"].as_object().is_none_or(Map::is_empty)
+}
+
+/// The names that it had reserved beside aliases of its own. Before cluster version 10, a fill cannot tell the two apart.
+pub fn withheld_aliases(definition: &Json) -> Vec<String> {
+    reserved_aliases(definition).filter(|_| !only_reserves(definition)).collect()
 }
 
 pub fn reserved_aliases(definition: &Json) -> impl Iterator<Item = String> {

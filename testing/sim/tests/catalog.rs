@@ -377,7 +377,12 @@ async fn begin_restore(gateway: &Gateway) -> Result<String, epochal_model::Error
     let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
     let (sharding, terms) = (epochal_model::Sharding { shards: 1, ..Default::default() }, Terms::default());
     let token = FillToken { job: 1, number: 1 };
-    let fill = Fill { token: Some(token), phase: FillPhase::RulesSuspended, aliases: Vec::new() };
+    let fill = Fill {
+        token: Some(token),
+        phase: FillPhase::RulesSuspended,
+        aliases: Vec::new(),
+        withheld: Default::default(),
+    };
     gateway.create_to_fill("shop", sharding, schema, fill, terms, 5 * SECOND).await.map(|()| token.to_string())
 }
 

@@ -259,7 +259,7 @@ async fn is_applied(cluster: &Cluster, index: &str, id: &str, action: Action, ve
 /// Makes the index `orders` for a restore, and gives the token of its fill.
 async fn begin_filling(cluster: &Cluster) -> String {
     let token = FillToken { job: 7, number: 1 };
-    let fill = Fill { token: Some(token), phase: FillPhase::Open, aliases: Vec::new() };
+    let fill = Fill { token: Some(token), phase: FillPhase::Open, aliases: Vec::new(), withheld: Default::default() };
     let sharding = epochal_model::Sharding { shards: 4, ..Default::default() };
     let begun = cluster.run_on(GATEWAYS[0], move |it| async move {
         it.create_to_fill("orders", sharding, Schema::default(), fill, Default::default(), 5 * SECOND).await

@@ -169,7 +169,13 @@ pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
         let definition: Json = template.definition.parse().expect("a gateway wrote it as JSON");
         let definition = super::templates::with_whole_aliases(template, definition);
         let rules = if template.schema.analyzers.rules() == Some(AnalysisRules::V7) { 7 } else { 8 };
-        json!({"api": api, "name": template.name, "definition": definition, "analysis_rules": rules})
+        let has_routing =
+            ["/mappings/_routing", "/template/mappings/_routing"].iter().any(|it| definition.pointer(it).is_some());
+        let mut saved = json!({"api": api, "name": template.name, "definition": definition, "analysis_rules": rules});
+        if has_routing && !template.schema.options.0.requires_routing.0 {
+            saved["ignores_routing"] = true.into();
+        }
+        saved
     };
     templates.iter().map(describe).collect()
 }

@@ -55,12 +55,15 @@ pub async fn cancel(request: Request<'_>, index: &str) -> Result<Reply> {
 pub fn parse(_: &str, json: Json) -> Result<Fill> {
     let mut fill = Object::new("fill", json)?;
     let (token, phase) = (Some(take(&mut fill, "token", token)?), take(&mut fill, "phase", phase)?);
-    let aliases = alias_definitions::parse_members(json::members("aliases", fill.require("aliases")?)?)?;
+    let mut aliases = json::members("aliases", fill.require("aliases")?)?;
+    let mut withheld = fill.read("withheld", json::strings)?.unwrap_or_default();
+    withheld.retain(|name| !aliases.contains_key(name) && aliases.insert(name.clone(), json!({})).is_none());
+    let aliases = alias_definitions::parse_members(aliases)?;
     if aliases.len() > epochal_gateway::MAX_ALIASES {
         return Err(Failure::illegal("[fill] has more aliases than a cluster holds"));
     }
     aliases.iter().try_for_each(|alias| epochal_model::check_alias_name(&alias.name))?;
-    fill.finish().map(|()| Fill { token, phase, aliases })
+    fill.finish().map(|()| Fill { token, phase, aliases, withheld: epochal_compat::Since(withheld) })
 }
 
 async fn submit(request: Request<'_>, change: FillChange) -> Result<Reply> {

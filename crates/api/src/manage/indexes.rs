@@ -39,6 +39,11 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
         epochal_dsl::json::Object::new("create index", body.flatten().ok_or(failure)?)
     })?;
     let fill = body.read("fill", super::fills::parse)?;
+    if fill.as_ref().is_some_and(|fill| !fill.withheld.0.is_empty())
+        && !request.gateway.is_at(epochal_compat::ClusterVersion::V10, request.deadline.left()).await?
+    {
+        return Err(Failure::illegal("[withheld] needs cluster version 10, so finish the upgrade first"));
+    }
     let mut draft = Draft::take(&mut body)?;
     body.finish()?;
     let ignores_templates = request.params.flag("ignore_templates")?.unwrap_or(false);

@@ -20,6 +20,8 @@ const MAX_PATTERN_BYTES: usize = 255;
 const WORK_FOR_A_BYTE: usize = 30;
 /// A restore gives in it the `analysis_rules` that a template was saved with. The backups of earlier releases have none.
 pub const SAVED_RULES_HEADER: &str = "epochal-saved-rules";
+/// A restore sends it for a template that was saved with `ignores_routing`.
+pub const IGNORES_ROUTING_HEADER: &str = "epochal-ignores-routing";
 
 pub async fn put(mut request: Request<'_>, kind: TemplateKind, name: &str) -> Result<Reply> {
     let must_be_new = request.params.flag("create")?.unwrap_or(false);
@@ -57,18 +59,24 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     request.params.finish()?;
 
     let rules = request.gateway.analysis_rules();
+    let mut ignores_routing = false;
     if request.is_restoring() {
+        // A release that saved no rules kept no `_routing` either.
+        ignores_routing =
+            request.headers.contains_key(IGNORES_ROUTING_HEADER) || !request.headers.contains_key(SAVED_RULES_HEADER);
         if let Some(saved) = request.headers.get(SAVED_RULES_HEADER) {
             draft.rules = Some(if saved == "7" { AnalysisRules::V7 } else { rules });
         } else if let Some(present) = fitting(request, kind, name).await?.pop() {
             keep_what_was_not_saved(&mut draft, &draft_of(request, &present)?);
+            ignores_routing &= !present.schema.options.0.requires_routing.0;
         }
         draft = as_it_was_taken(draft, request.gateway.copies(), rules);
     } else {
         draft.check_as_new()?;
     }
-    let Definition { sharding, schema, aliases, common_filters } =
+    let Definition { sharding, mut schema, aliases, common_filters } =
         draft.finish(request.gateway.copies(), rules, request.warnings)?;
+    schema.options.0.requires_routing.0 &= !ignores_routing;
     aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
     if !common_filters.is_empty() || aliases.iter().any(|alias| alias.name.contains("{index}")) {
         return Err(Failure::illegal("[common_filters], and [{index}] in an alias, are not supported in a template"));

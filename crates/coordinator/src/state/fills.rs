@@ -39,7 +39,11 @@ impl State {
                 }
                 self.edit_fills(
                     |_, fill| fill.token.is_some_and(|token| unfinished.contains(&token)),
-                    |span| (span.fill.token, span.fill.aliases) = (None, Vec::new()),
+                    |span| {
+                        let Fill { token, aliases, withheld, .. } = &mut span.fill;
+                        aliases.retain(|alias| withheld.0.contains(&alias.name));
+                        *token = None;
+                    },
                 );
                 self.edit_fills(|_, fill| is_chosen(fill), |span| end(span, epoch));
             }
@@ -78,7 +82,10 @@ impl State {
         } else if self.catalog.fills_at(LATEST).filter(|(_, it)| it.id == index.id).count() >= MAX_FILLS_OF_AN_INDEX {
             return refuse("has too many copies under way");
         }
-        self.add_fill(target.index, Fill { token: Some(token), phase: FillPhase::Replacing, aliases: Vec::new() });
+        self.add_fill(
+            target.index,
+            Fill { token: Some(token), phase: FillPhase::Replacing, aliases: Vec::new(), withheld: Default::default() },
+        );
         Ok(())
     }
 
@@ -90,9 +97,8 @@ impl State {
         let writers = BTreeSet::from_iter(writers.map(|(alias, _)| &alias.name));
         let links = &mut self.edit_catalog().links;
         for (fill, index) in catalog.fills_at(LATEST).filter(|(fill, _)| is_chosen(fill)) {
-            for alias @ Alias { name, takes_writes, .. } in
-                fill.aliases.iter().filter(|it| !present.contains(&(&it.name, index.id)))
-            {
+            let is_due = |it: &&Alias| !present.contains(&(&it.name, index.id)) && !fill.withheld.0.contains(&it.name);
+            for alias @ Alias { name, takes_writes, .. } in fill.aliases.iter().filter(is_due) {
                 let takes_writes = takes_writes.map(|takes| takes && !writers.contains(name));
                 let alias = Alias { takes_writes, ..alias.clone() };
                 links.push(Link { alias, index: index.id, added, removed: None, first_added: Default::default() });

@@ -59,6 +59,9 @@ pub struct SavedTemplate {
     /// The cluster version whose rules its analyzers follow. Earlier releases did not save that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub analysis_rules: Option<u64>,
+    /// Its `_routing` is only in its text, as in one that was put before that option was kept.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ignores_routing: bool,
 }
 
 #[derive(Serialize, Deserialize)]

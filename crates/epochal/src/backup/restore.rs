@@ -7,12 +7,13 @@ use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
-use epochal_api::shared::SAVED_RULES_HEADER;
+use epochal_api::shared::{IGNORES_ROUTING_HEADER, SAVED_RULES_HEADER};
 use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES};
+use epochal_compat::ClusterVersion;
 use epochal_model::{FillPhase, Pattern};
 use epochal_snapshots::{
     is_saved_template, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules,
-    with_first_options,
+    with_first_options, withheld_aliases,
 };
 use indicatif::ProgressBar;
 use serde::Deserialize;
@@ -129,7 +130,8 @@ fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()
 /// A restore never mixes with what is there.
 fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     let aliases = Vec::from_iter(manifest.indexes.values().map(|index| saved_aliases(&index.definition)));
-    let aliases = aliases.iter().flat_map(|it| it.keys());
+    let withheld = Vec::from_iter(manifest.indexes.values().flat_map(|index| withheld_aliases(&index.definition)));
+    let aliases = aliases.iter().flat_map(|it| it.keys()).chain(&withheld);
     for name in manifest.indexes.keys().chain(aliases) {
         ensure!(
             !gateways.has_index(name)?,
@@ -164,7 +166,7 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     let Listing { index_templates } = gateways.ask("GET", "/_index_template", "")?;
     let legacy: BTreeMap<String, Value> = gateways.ask("GET", "/_template", "")?;
     let mut absent = Vec::new();
-    for template @ SavedTemplate { api, name, definition, analysis_rules } in templates {
+    for template @ SavedTemplate { api, name, definition, analysis_rules, .. } in templates {
         let present = match api.as_str() {
             "_template" => legacy.get(name),
             _ => index_templates.iter().find(|listed| listed.name == *name).map(|listed| &listed.index_template),
@@ -175,10 +177,13 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
         );
         absent.extend(present.is_none().then_some(template));
     }
-    for SavedTemplate { api, name, definition, analysis_rules } in absent {
+    for SavedTemplate { api, name, definition, analysis_rules, ignores_routing } in absent {
         let path = format!("/{}/{}", segment(api), segment(name));
         let mut gateways = gateways.clone();
         analysis_rules.inspect(|rules| gateways.add_header(SAVED_RULES_HEADER, &rules.to_string()));
+        if *ignores_routing {
+            gateways.add_header(IGNORES_ROUTING_HEADER, "1");
+        }
         let added = gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes());
         added.context("a template of the backup was refused, and no index was restored")?;
     }
@@ -271,7 +276,14 @@ fn set_mapping(
 
 fn create(gateways: &mut Gateways, job: &mut Job, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
     let (settings, _) = suspend_limits(&index.definition);
-    let blank = json!({"settings": settings, "mappings": {"dynamic": false}});
+    let mut blank = json!({"settings": settings, "mappings": {"dynamic": false}});
+    let withheld = withheld_aliases(&index.definition);
+    if !withheld.is_empty() {
+        let Status { cluster_version, .. } = gateways.ask("GET", "/_epochal/status", "")?;
+        if cluster_version >= Some(ClusterVersion::V10) {
+            blank["fill"]["withheld"] = withheld.into();
+        }
+    }
     let (_, mapping, phase) = mappings(index).next().expect("it has its last mapping");
     let aliases = saved_aliases(&index.definition);
     let mut own = job.create(gateways, name, blank, aliases, FillPhase::Closed)?;

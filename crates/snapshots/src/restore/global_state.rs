@@ -3,7 +3,7 @@
 use crate::endpoints::headers_of_a_restore;
 use crate::format::Definitions;
 use epochal_api::request::Request;
-use epochal_api::shared::{SAVED_RULES_HEADER, read_template};
+use epochal_api::shared::{IGNORES_ROUTING_HEADER, SAVED_RULES_HEADER, read_template};
 use epochal_dsl::failure::Result;
 use epochal_gateway::{GlobalState, Reader};
 use epochal_jobs::Step;
@@ -60,6 +60,9 @@ fn headers_for(template: &Json) -> HeaderMap {
     let mut headers = headers_of_a_restore();
     if let Some(rules) = template["analysis_rules"].as_u64() {
         headers.insert(SAVED_RULES_HEADER, rules.into());
+    }
+    if template["ignores_routing"] == true {
+        headers.insert(IGNORES_ROUTING_HEADER, 1.into());
     }
     headers
 }

@@ -16,7 +16,7 @@ use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{
     has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, suspend_limits, suspend_rules,
-    with_first_options,
+    with_first_options, withheld_aliases,
 };
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, fault};
@@ -24,6 +24,7 @@ use crate::{Settings, alarm, continuous};
 use epochal_api::LATE_INDEX_OPTIONS;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::{Gateway, JobEffect, JobInfo, Reader};
@@ -377,7 +378,13 @@ impl Restore {
         let definition = definition.json()?;
         let (settings, _) = suspend_limits(&definition);
         let aliases = self.aliases_of(&definition)?;
-        let fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
+        let mut fill = json!({"token": token, "phase": FillPhase::Hidden.name(), "aliases": aliases});
+        if let Some(renaming) = &self.aliases
+            && step.gateway().is_at(ClusterVersion::V10, step.time_left()).await?
+        {
+            fill["withheld"] =
+                withheld_aliases(&definition).iter().map(|it| renaming.apply(it)).collect::<Result<_>>()?;
+        }
         let blank = json!({"settings": settings, "mappings": {"dynamic": false}, "fill": fill});
         let created = send(step, &format!("/{}?ignore_templates", segment(name)), &blank).await;
         // An earlier try may have come first after all.

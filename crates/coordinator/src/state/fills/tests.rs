@@ -23,7 +23,7 @@ fn create(name: &str) -> Intent {
 }
 
 fn begin(aliases: Vec<Alias>) -> Intent {
-    let fill = Fill { token: Some(TOKEN), phase: FillPhase::Open, aliases };
+    let fill = Fill { token: Some(TOKEN), phase: FillPhase::Open, aliases, withheld: Default::default() };
     Intent::CreateToFill("shop".into(), Sharding::default(), Schema::default(), fill.into())
 }
 

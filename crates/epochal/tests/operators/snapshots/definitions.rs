@@ -251,12 +251,16 @@ fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
 #[test]
 fn an_unfinished_index_keeps_the_aliases_that_it_reserves() {
     let fill = |client: &Client| {
-        let fill = json!({"token": "fill:1-1", "phase": "rules_suspended", "aliases": {"reserved": {}}});
-        client.put("/shop", json!({"mappings": {"dynamic": false}, "fill": fill})).ok();
-        client.post("/_epochal/fills", json!({"abandon": {"job": "1"}})).ok();
+        for (job, index, reserved) in [(1, "/shop", "reserved"), (2, "/stall", "withheld")] {
+            let fill = json!({"token": format!("fill:{job}-1"), "phase": "rules_suspended", "aliases": {reserved: {}}});
+            client.put(index, json!({"mappings": {"dynamic": false}, "fill": fill})).ok();
+            client.post("/_epochal/fills", json!({"abandon": {"job": job.to_string()}})).ok();
+        }
+        client.put("/stall/_alias/given", json!({})).ok();
     };
     assert_all_restores_keep(fill, |client| {
         client.put("/reserved/_doc/1", json!({})).expect(400);
-        json!([client.get("/_epochal/fills").ok()["fills"], client.get("/shop/_alias").ok()])
+        client.put("/withheld/_doc/1", json!({})).expect(400);
+        json!([client.get("/_epochal/fills").ok()["fills"], client.get("/shop,stall/_alias").ok()])
     });
 }
