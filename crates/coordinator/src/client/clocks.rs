@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 /// Clocks that differ by no more agree.
 const AGREEMENT_MILLIS: i64 = 1000;
 /// For the last member, if the others disagree.
-const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The median of the members' clocks. It asks until a majority has answered, and waits for the rest only if those
@@ -31,7 +31,7 @@ impl Client {
         let mut answers: FuturesUnordered<_> = self.members.iter().map(ask).collect();
         let mut times: Vec<i64> = answers.by_ref().take(self.majority()).collect().await;
         if times.iter().any(|time| (time - times[0]).abs() > AGREEMENT_MILLIS) {
-            times.extend(timeout(PATIENCE, answers.next()).await.ok().flatten());
+            times.extend(timeout(MAX_WAIT, answers.next()).await.ok().flatten());
         }
         times.resize(self.members.len(), own.0);
         times.sort();
