@@ -37,7 +37,7 @@ What 0.9 wrote has no log time. It goes once a later snapshot has outlived the r
 | The median of the members' clocks | Exact for any one wrong clock, but no help to a single node, or when all are set. |
 | **The last two together** | Chosen. Each covers what the other misses. |
 
-The median costs one round of small calls a second, and needs cluster version 10. It waits for the third member only if two disagree. If that one is down, the gateway's own clock decides, and the steps remain as the guard.
+The median costs one round of small calls a second, and needs cluster version 10. It waits for the third member only if two disagree. If that one is down, the clock wins that is nearer to the last agreed time. At first the gateway's own clock broke the tie, but it is often on the very machine of the wrong member, which so had two votes. The chaos test found that in one of twenty seeds.
 
 A step is recorded in the next segment, which begins a series. So the halving that already finds the ends of series finds every step, and no further file is read. Steps cut a log into eras. Nothing can tell which side of a step was right,
 so the rule is that **a time means what the clock means now**: an era is trusted if the later steps add up to nothing. A jump that is undone costs only its own times. A clock that is corrected for good costs all earlier ones,

@@ -51,6 +51,8 @@ pub struct Client {
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
     process: Mutex<Process>,
+    /// The last time of day on which most members' clocks agreed, and when that was.
+    agreed_time: Mutex<Option<(i64, Instant)>>,
 }
 
 /// What was left of the leader's pause between epochs, when it last answered.
@@ -91,6 +93,7 @@ impl Client {
             pause,
             following: Mutex::default(),
             process: Mutex::default(),
+            agreed_time: Mutex::default(),
         })
     }
 

@@ -173,7 +173,8 @@ async fn sample(
 fn ranges(base: &Manifest, samples: &[(usize, Segment)], eras: &[Era]) -> Vec<Range> {
     let beginning = |from| Range { from, to: from, untimed: Vec::new() };
     let later = &samples[samples.partition_point(|(_, it)| it.epoch < base.head.epoch)..];
-    let (mut all, mut open) = (Vec::new(), beginning((base.head.epoch, timeline::start_of(&base.head, &later[0].1))));
+    let (mut all, mut open) = (Vec::new(), beginning((base.head.epoch, base.head.started)));
+    open.to.1 = timeline::start_of(&base.head, &later[0].1);
     let mut definitions = &base.definitions;
     for (_, segment) in later {
         let end = (segment.epoch, if segment.step.is_some() { segment.time } else { segment.time.max(open.to.1) });

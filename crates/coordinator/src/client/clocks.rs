@@ -15,7 +15,8 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The median of the members' clocks. It asks until a majority has answered, and waits for the rest only if those
-    /// disagree. The caller's own clock stands in for a member that has not answered.
+    /// disagree. Should none come, it takes the clock that is nearest to what was last agreed on, or else to the caller's `own`,
+    /// which may be one of those very clocks.
     pub async fn time_of_day(&self, own: WallTime) -> WallTime {
         let began = Instant::now();
         let passed = || began.elapsed().as_millis() as i64;
@@ -30,11 +31,22 @@ impl Client {
         };
         let mut answers: FuturesUnordered<_> = self.members.iter().map(ask).collect();
         let mut times: Vec<i64> = answers.by_ref().take(self.majority()).collect().await;
-        if times.iter().any(|time| (time - times[0]).abs() > AGREEMENT_MILLIS) {
+        let is_agreed = |time: i64, all: &[i64]| {
+            all.iter().filter(|other| (time - **other).abs() <= AGREEMENT_MILLIS).count() >= self.majority()
+        };
+        if !is_agreed(times[0], &times) {
             times.extend(timeout(MAX_WAIT, answers.next()).await.ok().flatten());
         }
-        times.resize(self.members.len(), own.0);
+        let last = *self.agreed_time.lock();
+        let expected = last.map_or(own.0, |(time, at)| time + at.elapsed().as_millis() as i64 - passed());
         times.sort();
-        WallTime(times[times.len() / 2] + passed())
+        let time = match times.len() == self.members.len() {
+            true => times[times.len() / 2],
+            false => times.iter().copied().min_by_key(|time| (time - expected).abs()).expect("a majority has answered"),
+        };
+        if is_agreed(time, &times) {
+            *self.agreed_time.lock() = Some((time, began));
+        }
+        WallTime(time + passed())
     }
 }

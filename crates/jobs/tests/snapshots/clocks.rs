@@ -2,6 +2,7 @@
 
 use super::retention::{add_vault_with, snapshots};
 use super::*;
+use epochal_sim::Condition;
 
 const HOUR: i64 = 3_600_000;
 const DAY: i64 = 24 * HOUR;
@@ -38,9 +39,9 @@ async fn edit(rig: &Rig<'_>, count: usize) -> Vec<(i64, Contents)> {
     moments
 }
 
-/// How many of the times are refused. Each of the others must give what the shop held.
-async fn count_refused(rig: &Rig<'_>, moments: &[(i64, Contents)]) -> usize {
-    let mut refused = 0;
+/// Why some of the times are refused. Each of the others must give what the shop held.
+async fn refusals(rig: &Rig<'_>, moments: &[(i64, Contents)]) -> Vec<String> {
+    let mut refused = Vec::new();
     for (time, contents) in moments {
         let mut body = as_copy();
         body["time"] = json!(time);
@@ -51,7 +52,7 @@ async fn count_refused(rig: &Rig<'_>, moments: &[(i64, Contents)]) -> usize {
             }
             (status, answer) => {
                 assert_eq!((status, &answer["error"]["type"]), (400, &json!("snapshot_restore_exception")));
-                refused += 1;
+                refused.push(format!("{time}: {}", answer["error"]["reason"]));
             }
         }
     }
@@ -95,8 +96,22 @@ fn one_wrong_clock_changes_no_restore_by_time() {
         for (node, lead) in [(0, HOUR), (0, -HOUR), (1, -10_000), (2, DAY)] {
             moments.extend(jump_for_a_while(rig, &[node], lead).await);
         }
-        assert_eq!(count_refused(rig, &moments).await, 0);
+        assert_eq!(refusals(rig, &moments).await, [""; 0]);
         assert_eq!(rig.get("/_snapshot/vault/_continuous").await["covered"][0]["except_times"], Json::Null);
+    });
+}
+
+#[test]
+fn a_gateway_beside_a_wrong_clock_follows_the_right_one_while_the_third_member_is_down() {
+    with_steady_clocks(shape, async |rig| {
+        add_vault_at_gateway_0(rig).await;
+        rig.shunned.set(Some(2));
+        let jump = async {
+            sleep(10 * SECOND).await;
+            jump_for_a_while(rig, &[0], HOUR).await
+        };
+        let (moments, ()) = join(jump, rig.cluster.hold(&[2], &[Condition::Down], 40 * SECOND)).await;
+        assert_eq!(refusals(rig, &moments).await, [""; 0]);
     });
 }
 
@@ -111,7 +126,7 @@ fn a_jump_that_nobody_outvotes_has_only_its_own_times_refused() {
                 jumped.extend(jump_for_a_while(rig, nodes, lead).await);
                 sound.extend(edit(rig, 1).await);
             }
-            assert_eq!([count_refused(rig, &sound).await, count_refused(rig, &jumped).await], [0, jumped.len()]);
+            assert_eq!((refusals(rig, &sound).await, refusals(rig, &jumped).await.len()), (vec![], jumped.len()));
             let listed = rig.get("/_snapshot/vault/_continuous").await["covered"][0]["except_times"].take();
             assert_eq!(listed.as_array().map(Vec::len), Some(2), "{listed}");
         });
@@ -124,7 +139,7 @@ fn no_time_gives_another_state_after_all_clocks_were_a_little_wrong() {
         with_steady_clocks(shape, async |rig| {
             add_hourly_vault(rig).await;
             let moments = [edit(rig, 3).await, jump_for_a_while(rig, ALL, lead).await, edit(rig, 3).await].concat();
-            assert!(count_refused(rig, &moments).await <= 4);
+            assert!(refusals(rig, &moments).await.len() <= 4);
         });
     }
 }
