@@ -35,7 +35,8 @@ async fn edit(rig: &Rig<'_>, count: usize) -> Vec<(i64, Contents)> {
     }
     sleep(SECOND).await;
     rig.must("PUT /shop/_doc/0", json!({"n": 0})).await;
-    sleep(2 * SECOND).await;
+    // A log cannot tell when a clock was set, other than that it was after its last segment.
+    await_listing(rig).await;
     moments
 }
 
