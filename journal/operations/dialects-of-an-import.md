@@ -28,6 +28,7 @@ A dialect that was named refuses a file with a backslash that it never writes. `
 
 100 random tables went through the two databases, in eight forms each. With the dialect named, all 800 files came back whole. Without, 227 came back, 571 were refused, and two lost a tab at a cell's end, as plain tables do.
 Of the refusals, 27 did not name the writer's dialect. Some were CSV with a literal `\n`, for which `plain` was named and is right. In the others `\"` had hidden the separator, so that is now also sought with escapes.
+A second run, with 30 new tables, found one of a single row whose quoted tabs were taken for its separator. Of two separators that fit alike, the one that leaves quoted cells whole now wins.
 
 ## Headers and envelopes
 

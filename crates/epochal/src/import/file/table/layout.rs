@@ -150,10 +150,12 @@ pub fn usual_width<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> usize {
 }
 
 /// How well a delimiter has cut some rows, if it gives the header several cells.
-fn fitness(rows: &[Row]) -> Option<(usize, Reverse<usize>, usize)> {
+fn fitness(rows: &[Row]) -> Option<(usize, Reverse<usize>, usize, usize)> {
     let titles = count_titles(rows);
     let header = rows.get(titles).filter(|header| header.width() > 1)?;
     let usual_width = usual_width(rows[titles..].iter()).max(header.width());
     let fitting = rows[titles..].iter().filter(|row| [header.width(), usual_width].contains(&row.width()));
-    Some((fitting.count(), Reverse(titles), header.width()))
+    // A feed's tabs may cut through quotes, so those inside quoted cells would fit as well as the true separator.
+    let quoted = rows.iter().filter(|row| row.has_quoted_cell).count();
+    Some((fitting.count(), Reverse(titles), quoted, header.width()))
 }

@@ -166,6 +166,12 @@ fn a_table_in_doubt_is_refused_with_an_option_that_settles_it() {
 }
 
 #[test]
+fn tabs_inside_quoted_cells_are_not_taken_for_the_separator() {
+    let options = "--format csv --header-line 0 --column 1=a --column 2=b";
+    assert_eq!(read("\"A1\",\"Oak\ttable\"\n", options).unwrap().1, [r#"{"a":"A1","b":"Oak\ttable"}"#]);
+}
+
+#[test]
 fn a_stray_separator_shifts_no_cell_into_another_column() {
     let (_, documents) = read("sku,title,note\na,Oak,\nb,Oak, large,\nc,Pine,\n", "").unwrap();
     assert_eq!(documents[1], "it has 4 cells, where the table has 3 columns");
