@@ -550,7 +550,7 @@ One file for each bug, as above.
 - [An old template began to require a routing](v9-an-old-template-required-a-routing.md)
 - [A living zone was evacuated beside a dead one](v9-a-living-zone-is-evacuated-beside-a-dead-one.md)
 - [A keyed retry of a block or a close named other indexes](v9-a-keyed-block-named-other-indexes.md)
-- [A text with indexed synonyms misses its own shingles (open)](v9-a-text-with-indexed-synonyms-misses-its-own-shingles.md)
+- [A text with indexed synonyms misses its own shingles](v9-a-text-with-indexed-synonyms-misses-its-own-shingles.md)
 - [`import` quotes a number that a template refuses](v9-import-quotes-a-number-that-a-template-refuses.md)
 - [`_explain` refuses a routing](v9-explain-refuses-a-routing.md)
 - [A keyed retry got another error from a gateway of the other build](v9-a-keyed-retry-got-another-error.md)
@@ -566,6 +566,7 @@ One file for each bug, as above.
 - [A request that had given up kept its turn](v9-a-request-that-gave-up-kept-its-turn.md)
 - [A salvage matched rows by seqs that had shifted](v9-a-salvage-matched-rows-by-seqs-that-had-shifted.md)
 - [A search's script could not order small and large whole numbers](v9-a-script-could-not-order-small-and-large-numbers.md)
+- [A long parameter of a search was a string](v10-a-long-parameter-was-a-string.md)
 - [A search box with many synonyms was not restored](v9-a-search-box-with-many-synonyms-was-not-restored.md)
 - [A shorter synonym left a gap among shingles](v9-a-shorter-synonym-left-a-gap-among-shingles.md)
 - [A phrase of shingles mixed its readings](v9-a-phrase-of-shingles-mixed-its-readings.md)

@@ -12,5 +12,5 @@
 
 **What it cost.** Such a search also reads the lists of all pairs that begin with its last word.
 
-**What is still open.** That also leaves out "oak table oak": `testing/reproducers/analysis/prefix_of_shingles_misses_a_repeated_last_word.py`. Terms cannot tell it from "table oak table", which has the same words and pairs.
+**What was left,** until [version 10 indexed the prefixes](../features/search-boxes-as-in-lucene.md). That also leaves out "oak table oak": `testing/reproducers/analysis/prefix_of_shingles_misses_a_repeated_last_word.py`. Terms cannot tell it from "table oak table", which has the same words and pairs.
 It needs a phrase that can ask for an empty position, which is a new message, or padded shingles in the index.

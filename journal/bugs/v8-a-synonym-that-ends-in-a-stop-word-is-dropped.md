@@ -1,6 +1,6 @@
 # A synonym that ends in a stop word is dropped
 
-**This is still open.**
+**[The rules of version 10](../features/search-boxes-as-in-lucene.md) have mended this.**
 
 **Who found it.** An independent comparison, with `synonym` and `stop` in the analyzers of both documents and searches. Of its 450 searches, 109 differed from OpenSearch. It left no script.
 

@@ -6,7 +6,7 @@ An independent reader of the latest fixes found three faults, as `script_cannot_
 | --- | --- | --- |
 | `compareTo` and `Collections.min` failed for doc values on both sides of 2^63 | One is a `long` here and the other a double, and Java orders no numbers of two types | The sign of the large one gives the order |
 | 2^63 was equal to 2^63 - 1 | They were compared as doubles | The same |
-| A parameter of 2^64 was a string | The tree of a request keeps such digits in a string, which every other reader takes for a number | None: `long_parameter_of_a_search_is_a_string.py` is expected to fail |
+| A parameter of 2^64 was a string | The tree of a request keeps such digits in a string, which every other reader takes for a number | [It came with version 10](v10-a-long-parameter-was-a-string.md) |
 
 The test is `a_search_orders_whole_numbers_on_both_sides_of_the_greatest_long`.
 

@@ -1,4 +1,6 @@
-# A text with indexed synonyms misses its own shingles (open)
+# A text with indexed synonyms misses its own shingles
+
+**[The rules of version 10](../features/search-boxes-as-in-lucene.md) have mended this.**
 
 **How it showed.** A comparison with OpenSearch indexed short random texts in a `search_as_you_type`, with "ny, new york, big apple city" and "tv, television set". It asked for each as a phrase, in `._2gram` and `._3gram`: 230 searches for each of twelve pairs of analyzers.
 The table counts the texts that have a phrase's very words, and that only OpenSearch finds.

@@ -8,7 +8,7 @@ use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::params::Params;
 use epochal_gateway::{Bookmark, Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
-use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
+use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use serde::{Serialize, de::DeserializeOwned};
@@ -83,6 +83,11 @@ impl<'a> Request<'a> {
     /// It goes by the timeout that is known so far.
     pub fn meter(&self) -> Meter<'a> {
         self.deadline.meter(self.account)
+    }
+
+    /// The rules for an index or a template that is defined now.
+    pub async fn analysis_rules(&self) -> Result<AnalysisRules> {
+        Ok(self.gateway.analysis_rules(self.deadline.left()).await?)
     }
 
     /// Whether `epochal restore` sent it.

@@ -2,7 +2,7 @@
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
-use epochal_dsl::{json, query};
+use epochal_dsl::{json, numerals, query};
 use epochal_gateway::Reader;
 use epochal_model::{Alias, Bool, Error, ErrorKind, Index, Query, Schema};
 use serde_json::Value as Json;
@@ -11,7 +11,7 @@ const MAX_FILTER_BYTES: usize = 16 << 10;
 
 /// Checks what can be of a filter without a mapping, and gives it as it is kept.
 pub fn parse_filter(name: &str, filter: Json) -> Result<String> {
-    let text = filter.to_string();
+    let text = numerals::write(&filter);
     if text.len() > MAX_FILTER_BYTES {
         return Err(Failure::illegal(format!("[{name}] is limited to {} KB", MAX_FILTER_BYTES >> 10)));
     }

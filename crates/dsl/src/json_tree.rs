@@ -2,6 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
+use crate::numerals::numeral;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json, map::Entry};
 use std::{collections::BTreeSet, fmt};
@@ -43,10 +44,10 @@ pub fn most_bytes(text: &[u8]) -> usize {
 /// No object may repeat a key. `serde_json` would keep the last, and so drop a clause without a word.
 ///
 /// The tree has only 64 bits for a number. One that would lose digits which matter is kept as a string of them, which
-/// whatever reads a number takes as well.
+/// whatever reads a number takes as well. Among parameters it is kept as a [numeral](crate::numerals).
 pub fn build(text: &[u8], meter: Meter) -> Result<Json> {
-    let mut builder =
-        Builder { meter, unpaid: 0, refusal: None, numbers: Numbers { rest: text, skipped: 0 }, role: Role::Any };
+    let numbers = Numbers { rest: text, skipped: 0 };
+    let mut builder = Builder { meter, unpaid: 0, refusal: None, numbers, role: Role::Any, place: Place::Script };
     let mut input = serde_json::Deserializer::from_slice(text);
     match builder.deserialize(&mut input).and_then(|json| input.end().map(|()| json)) {
         Ok(json) => Ok(meter.account.charge(builder.unpaid).map(|()| json)?),
@@ -80,6 +81,26 @@ struct Builder<'a> {
     numbers: Numbers<'a>,
     /// Of the value that is being read.
     role: Role,
+    place: Place,
+}
+
+/// Where a value is, with regard to parameters.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    /// It is a script or a template. The whole body may be one.
+    Script,
+    Parameters,
+    Elsewhere,
+}
+
+impl Place {
+    fn of_member(self, key: &str, role: Role) -> Place {
+        match (self, key) {
+            (Place::Parameters, _) | (Place::Script, "params") => Place::Parameters,
+            (_, "script" | "minimum_should_match_script" | "collate") if role != Role::Note => Place::Script,
+            _ => Place::Elsewhere,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -187,14 +208,16 @@ impl<'de> Visitor<'de> for &mut Builder<'_> {
         let text = self.numbers.next_text().expect("the parser has found the number");
         let is_long_integer = value != 0.0 && !text.contains(['.', 'e', 'E']);
         let is_long = value.abs() >= INEXACT_DOUBLES && !text.contains(['e', 'E']);
+        let is_respelled = || Json::from(value).to_string().as_str() != text || spelled(value) != text;
         match self.role {
+            role if self.place == Place::Parameters && (is_long || role == Role::Name && is_respelled()) => {
+                self.visit_str(&numeral(text))
+            }
             Role::Note if is_long_integer => {
                 self.refusal = Some(Failure::illegal(format!("[_meta] cannot keep the digits of [{text}]; quote it")));
                 Err(E::custom("refused"))
             }
-            Role::Name if Json::from(value).to_string().as_str() != text || spelled(value) != text => {
-                self.visit_str(text)
-            }
+            Role::Name if is_respelled() => self.visit_str(text),
             Role::Name | Role::Fields | Role::Chosen | Role::Any if is_long => self.visit_str(text),
             _ if text == "-0" => Ok(0.into()),
             _ => Ok(value.into()),
@@ -229,16 +252,16 @@ impl<'de> Visitor<'de> for &mut Builder<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> std::result::Result<Json, A::Error> {
         self.take(CONTAINER_BYTES)?;
         let mut members = Map::new();
-        let role = self.role;
+        let (role, place) = (self.role, self.place);
         while let Some(key) = input.next_key::<String>()? {
-            self.role = role.of_member(&key);
+            (self.role, self.place) = (role.of_member(&key), place.of_member(&key, role));
             self.take(MEMBER_BYTES + key.len())?;
             match members.entry(key) {
                 Entry::Vacant(entry) => entry.insert(input.next_value_seed(&mut *self)?),
                 Entry::Occupied(entry) => return Err(de::Error::custom(format!("duplicate field [{}]", entry.key()))),
             };
         }
-        self.role = role;
+        (self.role, self.place) = (role, place);
         Ok(Json::Object(members))
     }
 }

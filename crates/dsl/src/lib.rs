@@ -19,6 +19,7 @@ pub mod merged;
 pub mod meter;
 pub mod minimum_should_match;
 pub mod mustache;
+pub mod numerals;
 pub mod params;
 pub mod query;
 pub mod regexp;

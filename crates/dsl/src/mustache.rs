@@ -5,6 +5,7 @@
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
+use crate::numerals;
 use serde_json::Value as Json;
 use std::borrow::Cow;
 
@@ -41,7 +42,7 @@ pub fn search_of(mut body: Object, meter: Meter) -> Result<Json> {
 
 /// Fills in a template, which is a string or else JSON with tags in its strings.
 pub fn render(template: &Json, params: &Json, meter: Meter) -> Result<Json> {
-    let text = template.as_str().map_or_else(|| Cow::Owned(template.to_string()), Cow::Borrowed);
+    let text = template.as_str().map_or_else(|| Cow::Owned(numerals::write(template)), Cow::Borrowed);
     if text.len() > MAX_BYTES {
         return Err(fault("is too long"));
     }
@@ -147,7 +148,7 @@ impl<'a> Writer<'a> {
             })
         } else if name.eq_ignore_ascii_case("toJson") {
             match &*argument()? {
-                value @ (Json::Array(_) | Json::Object(_)) => self.push(&value.to_string(), false),
+                value @ (Json::Array(_) | Json::Object(_)) => self.push(&numerals::write(value), false),
                 value => self.push(&printed(value)?, false),
             }
         } else if name.eq_ignore_ascii_case("url") {
@@ -220,6 +221,7 @@ fn call(value: &Json, method: &str, meter: Meter) -> Result<Option<Json>> {
     let read = |text: &str| meter.spend(text.len());
     Ok(Some(match (value, method) {
         (Json::Null | Json::Object(_), _) => return Ok(None),
+        _ if numerals::digits(value).is_some() => return call(&0.into(), method, meter),
         (Json::Array(items), "size") => items.len().into(),
         (Json::Array(items), "isEmpty" | "empty") => items.is_empty().into(),
         (Json::String(text), "isEmpty" | "empty") => text.is_empty().into(),
@@ -259,7 +261,7 @@ fn items(value: &Json) -> &[Json] {
 fn printed(value: &Json) -> Result<Cow<'_, str>> {
     match value {
         Json::Null => Ok("".into()),
-        Json::String(text) => Ok(text.into()),
+        Json::String(text) => Ok(numerals::digits(value).unwrap_or(text).into()),
         Json::Array(_) | Json::Object(_) => Err(fault("prints a list or an object; use [toJson] or a section")),
         _ => Ok(value.to_string().into()),
     }

@@ -3,6 +3,8 @@
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
+use crate::numerals;
+use epochal_compat::ClusterVersion;
 use epochal_json::Raw;
 use epochal_model::{Error, ErrorKind, OnFailure, Schema, ScriptResult, ScriptUse, SearchScript, WallTime};
 use epochal_script::Runner;
@@ -91,8 +93,11 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
         script.read("source", json::string)?.map_or_else(|| script.read("inline", json::string), |it| Ok(Some(it)))?;
     let (id, lang) = (script.read("id", json::string)?, script.read("lang", json::string)?);
     let params = script.take("params").filter(|params| !params.is_null() && *params != Json::Array(Vec::new()));
-    let params =
-        Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default()).to_string();
+    let mut params = Json::from(params.map(|params| json::members("params", params)).transpose()?.unwrap_or_default());
+    if meter.cluster_version < ClusterVersion::V10 {
+        numerals::make_strings(&mut params);
+    }
+    let params = numerals::write(&params);
     serde_json::from_value::<Option<NoOptions>>(script.take("options").unwrap_or_default())
         .map_err(|_| Failure::illegal("the [options] of a [script] must be empty"))?;
     script.finish()?;

@@ -4,18 +4,25 @@
 //! with patterns through at a time. Nodes keep twice the limit, for when several gateways do so at once.
 
 use crate::{Gateway, Shared, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::Catalog;
 use epochal_model::{AnalysisRules, Analyzers, Error, ErrorKind};
 use epochal_platform::off_the_workers;
 use epochal_source::{MAX_BYTES_OF_AUTOMATA, automaton_bytes};
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout_at};
 
 impl Gateway {
     /// The rules for analyzers that are defined now.
-    pub fn analysis_rules(&self) -> AnalysisRules {
-        AnalysisRules::V8
+    pub async fn analysis_rules(&self, timeout: Duration) -> Result<AnalysisRules, Error> {
+        Ok(if self.is_at(ClusterVersion::V10, timeout).await? { AnalysisRules::V10 } else { AnalysisRules::V8 })
+    }
+
+    /// The same without a majority, so they may lag just after an upgrade.
+    pub fn known_analysis_rules(&self) -> AnalysisRules {
+        AnalysisRules::at(self.0.coordinator.roster().cluster_version)
     }
 }
 

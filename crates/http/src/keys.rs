@@ -143,7 +143,10 @@ pub async fn answer(request: Request<'_>, name: &str, of_file: Option<&Keys>) ->
             let listed = request
                 .meter()
                 .in_turn(bytes, || Json::from_iter(chosen().map(|(name, key)| (name, describe(key)))))?;
-            Ok(Reply::new(if bytes == 0 && !name.is_empty() { 404 } else { 200 }, listed.to_string().into()))
+            Ok(Reply::new(
+                if bytes == 0 && !name.is_empty() { 404 } else { 200 },
+                epochal_dsl::numerals::write(&listed).into(),
+            ))
         }
         "PUT" | "POST" if !name.is_empty() => {
             let others = gateway.keys(deadline.left()).await?;
@@ -211,7 +214,7 @@ fn parse(request: &Request, usual_application: String) -> Result<ApiKey> {
 }
 
 fn describe(key: &ApiKey) -> Json {
-    let filter = key.filter.as_deref().and_then(|filter| filter.parse::<Json>().ok());
+    let filter = key.filter.as_deref().and_then(epochal_dsl::numerals::read);
     let right = if key.may_write { Right::Write } else { Right::Read };
     json!({"right": right.name(), "indexes": key.indexes, "filter": filter, "application": key.application})
 }

@@ -1,6 +1,6 @@
 //! How an index turns text into words, where that is not the standard way.
 
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,9 +11,16 @@ pub struct Analyzers {
     pub by_name: BTreeMap<String, Namesakes>,
     /// The JSON that defined them, to be shown to clients. Empty if there was none.
     pub definition: String,
+    /// Whether the index was made under [`AnalysisRules::V10`], which bear on it even if it defines no analyzer.
+    pub are_of_version_10: Since<10, bool>,
 }
 
 impl Analyzers {
+    /// Those of an index that is made under some rules, and defines none.
+    pub fn under(rules: AnalysisRules) -> Analyzers {
+        Analyzers { are_of_version_10: Since(rules >= AnalysisRules::V10), ..Analyzers::default() }
+    }
+
     pub(crate) fn pipelines(&self) -> impl Iterator<Item = &Pipeline> {
         self.by_name.values().flat_map(|named| named.analyzer.iter().chain(&named.normalizer))
     }
@@ -24,9 +31,10 @@ impl Analyzers {
         if is_normalizer { named.normalizer.as_ref() } else { named.analyzer.as_ref() }
     }
 
-    /// The rules that they were all defined under, if there are any of them.
+    /// The rules that they were all defined under, unless those make no difference to the index.
     pub fn rules(&self) -> Option<AnalysisRules> {
-        self.pipelines().next().map(|pipeline| pipeline.rules.0)
+        let of_index = self.are_of_version_10.0.then_some(AnalysisRules::V10);
+        self.pipelines().next().map(|pipeline| pipeline.rules.0).or(of_index)
     }
 
     /// Their regular expressions.
@@ -50,7 +58,7 @@ impl Analyzers {
             });
             (name.clone(), Namesakes { analyzer, normalizer: normalizer.clone() })
         });
-        Some(Analyzers { by_name: by_name.collect(), definition: self.definition.clone() })
+        Some(Analyzers { by_name: by_name.collect(), definition: self.definition.clone(), ..*self })
     }
 }
 
@@ -85,6 +93,16 @@ pub enum AnalysisRules {
     V7,
     /// Patterns are kept in Java's syntax, and [`Delimiting`] classifies characters and parts as Lucene does.
     V8,
+    /// A synonym may end in a stop word, and synonyms keep the order of their rule. A `search_as_you_type` has Lucene's
+    /// very shingles, and a field of their [prefixes](crate::Variety::Prefixes).
+    V10,
+}
+
+impl AnalysisRules {
+    /// Those of an index that is made at some cluster version.
+    pub fn at(version: ClusterVersion) -> AnalysisRules {
+        if version >= ClusterVersion::V10 { AnalysisRules::V10 } else { AnalysisRules::V8 }
+    }
 }
 
 impl Pipeline {
@@ -249,6 +267,8 @@ pub enum WordFilter {
     Decompound(Decompounding),
     /// Drops all but the first so many words.
     Limit(usize),
+    /// Like `Synonyms`, but the replacements are in the order of their tokens. From cluster version 10.
+    OrderedSynonyms(BTreeMap<Vec<String>, Vec<Vec<String>>>),
 }
 
 impl WordFilter {
@@ -265,7 +285,12 @@ impl WordFilter {
 
     /// Whether it has a list of them.
     pub fn is_synonyms(&self) -> bool {
-        matches!(self, WordFilter::Synonyms(_) | WordFilter::FlatSynonyms(_))
+        self.is_graph_of_synonyms() || matches!(self, WordFilter::FlatSynonyms(_))
+    }
+
+    /// Whether it gives each of some synonyms positions of its own.
+    pub fn is_graph_of_synonyms(&self) -> bool {
+        matches!(self, WordFilter::Synonyms(_) | WordFilter::OrderedSynonyms(_))
     }
 }
 

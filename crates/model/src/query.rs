@@ -75,6 +75,56 @@ pub enum Query {
     Surveyed(Box<Surveyed>),
     /// The documents whose ids have a slot between these two, both included, with score 1. No group is sent it.
     Slots(Slot, Slot),
+    /// A phrase whose last word is unfinished, and whose readings may have several words. No group is sent it.
+    PhrasePrefix(Box<PhrasePrefix>),
+    /// A query that another one answers. No group is sent it.
+    Delegated(Box<Delegated>),
+}
+
+/// A query on one field of a `search_as_you_type` that is answered by another, as in OpenSearch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delegated {
+    /// As it is in the field that the client named, for highlights.
+    #[serde(deserialize_with = "recursive")]
+    pub asked: Query,
+    /// What matches and scores.
+    #[serde(deserialize_with = "recursive")]
+    pub run: Query,
+}
+
+/// Found as a [`Query::Phrase`] is, but each reading of the last stretch ends in a prefix. It is as rare as its distinct
+/// words together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhrasePrefix {
+    /// A text.
+    pub field: FieldId,
+    /// They neither begin nor end with a gap.
+    pub stretches: Vec<Stretch>,
+    /// How many words each prefix stands for, which are the first that begin with it. One that is
+    /// [indexed](crate::Schema::prefix_field) stands for all of them, and counts as one word.
+    pub completions: usize,
+}
+
+impl PhrasePrefix {
+    /// The readings of its last stretch, each as its whole words and its prefix.
+    pub fn endings(&self) -> impl Iterator<Item = (&[Option<String>], &String)> {
+        self.stretches.last().into_iter().flatten().filter_map(|reading| {
+            let end = reading.iter().rposition(Option::is_some)?;
+            Some((&reading[..end], reading[end].as_ref()?))
+        })
+    }
+
+    /// The finished phrase, given the words for each of those prefixes. `None` if they have none.
+    pub fn finished(&self, completions: impl IntoIterator<Item = Vec<String>>) -> Option<Vec<Stretch>> {
+        let mut last = Stretch::new();
+        for ((whole, _), words) in self.endings().zip(completions) {
+            last.extend(words.into_iter().map(|word| [whole, &[Some(word)]].concat()));
+        }
+        last.sort_unstable();
+        last.dedup();
+        let (_, earlier) = self.stretches.split_last().filter(|_| !last.is_empty())?;
+        Some([earlier, &[last]].concat())
+    }
 }
 
 impl Query {

@@ -302,10 +302,12 @@ impl Schema {
         Schema { fields: self.iter().map(field).collect(), ..self.clone() }
     }
 
-    /// The fields that make of a value just what those of their names do in another schema.
+    /// The fields that make of a value what those of their names do in another schema.
     pub fn fields_shared_with(&self, other: &Schema) -> Vec<FieldId> {
-        let analyzes_alike = self.analyzers.definition == other.analyzers.definition
-            && self.analyzers.rules() == other.analyzers.rules();
+        // The later rules differ only in a few synonyms, and a copy must not be refused for those.
+        let has_first_rules = |it: &Schema| it.analyzers.rules() == Some(crate::AnalysisRules::V7);
+        let analyzes_alike =
+            self.analyzers.definition == other.analyzers.definition && has_first_rules(self) == has_first_rules(other);
         let is_shared = |field: &Field| {
             let is_analyzed = field.kind == FieldKind::Text || field.analyzer.is_some();
             let is_nested = |schema: &Schema| schema.nested_around(&field.path).is_some();

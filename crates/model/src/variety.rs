@@ -29,9 +29,20 @@ pub enum Variety {
     Shingles(u8),
     /// A long that holds the weights of some suggestions. Its terms are all their prefixes, and their contexts.
     Completion,
+    /// The multi-field of a `search_as_you_type` that has the prefixes of its longest shingles, which have so many words.
+    /// Gaps fill up those at the end of a text. From cluster version 10.
+    Prefixes(u8),
 }
 
 impl Variety {
+    /// The most characters in one of the [`Variety::Prefixes`], unless it is a whole shingle.
+    pub const MAX_PREFIX_CHARS: usize = 20;
+
+    /// Whether a field of [`Variety::Prefixes`] can answer for a prefix. OpenSearch counts its length as Java does.
+    pub fn is_indexed_prefix(prefix: &str) -> bool {
+        (1..=Variety::MAX_PREFIX_CHARS).contains(&prefix.encode_utf16().count())
+    }
+
     /// Whether a value is read as one piece of JSON, and makes both terms and numbers. Only a query or a suggester of
     /// its own can use those.
     pub fn is_structured(self) -> bool {
@@ -40,7 +51,7 @@ impl Variety {
 
     /// Whether it comes with its parent, and is in no mapping that a client sees.
     pub fn is_generated(self) -> bool {
-        matches!(self, Variety::IpOrder | Variety::Shingles(_))
+        matches!(self, Variety::IpOrder | Variety::Shingles(_) | Variety::Prefixes(_))
     }
 }
 
@@ -52,6 +63,20 @@ impl Field {
             FieldOption::Variety(variety) => Some(variety),
             _ => None,
         })
+    }
+
+    /// Whether it holds [`Variety::Prefixes`].
+    pub fn is_of_prefixes(&self) -> bool {
+        matches!(self.variety(), Some(Variety::Prefixes(_)))
+    }
+
+    /// The name of the `search_as_you_type` that it is, or that it comes with.
+    pub fn search_box(&self) -> Option<&str> {
+        match self.variety()? {
+            Variety::SearchAsYouType(_) => Some(&self.name),
+            Variety::Shingles(_) | Variety::Prefixes(_) => Some(self.name.rsplit_once('.')?.0),
+            _ => None,
+        }
     }
 
     /// Whether it has an option.
@@ -84,15 +109,17 @@ impl crate::Schema {
     /// The fields of the `search_as_you_type` that a field is one of: that of its words, that of their pairs, and so on. It is
     /// empty for any other type.
     pub fn shingle_fields(&self, field: &Field) -> Vec<crate::FieldId> {
-        let name = match field.variety() {
-            Some(Variety::SearchAsYouType(_)) => &field.name,
-            Some(Variety::Shingles(_)) => field.name.rsplit_once('.').map_or("", |(parent, _)| parent),
-            _ => return Vec::new(),
-        };
+        let Some(name) = field.search_box() else { return Vec::new() };
         let of_size = |size| {
             self.find(&format!("{name}._{size}gram")).filter(|(_, it)| it.variety() == Some(Variety::Shingles(size)))
         };
         self.find(name).into_iter().chain((2..).map_while(of_size)).map(|(id, _)| id).collect()
+    }
+
+    /// The field of the [`Variety::Prefixes`] of the same, unless its index is too old to have one.
+    pub fn prefix_field(&self, field: &Field) -> Option<crate::FieldId> {
+        let (id, found) = self.find(&format!("{}._index_prefix", field.search_box()?))?;
+        found.is_of_prefixes().then_some(id)
     }
 }
 

@@ -119,7 +119,9 @@ fn of_filter(filter: &WordFilter) -> usize {
             _ => 0,
         },
         WordFilter::Synonyms(rules) => of_strings(rules.keys().chain(rules.values().flatten()).flatten()),
-        WordFilter::FlatSynonyms(rules) => of_strings(rules.keys().chain(rules.values().flatten()).flatten()),
+        WordFilter::FlatSynonyms(rules) | WordFilter::OrderedSynonyms(rules) => {
+            of_strings(rules.keys().chain(rules.values().flatten()).flatten())
+        }
         WordFilter::Capture { patterns, .. } => of_strings(patterns.iter().map(|(pattern, _)| pattern)),
         WordFilter::Decompound(how) => of_strings(&how.words),
         WordFilter::Delimit(how) => of_strings(&how.protected_words) + 2 * size_of::<char>() * how.classes.len(),

@@ -376,7 +376,11 @@ impl Findings {
         let mut last_position = None;
         analyzer.run(text, meter, &mut |token| {
             check_length(token.word)?;
-            self.order.add_word(self.terms.count(id, token.word), token.position);
+            let term = self.terms.count(id, token.word);
+            // Prefixes are twenty times as many as words, and hardly ever in a phrase. One that has them reads the source.
+            if !analyzer.makes_prefixes() {
+                self.order.add_word(term, token.position);
+            }
             words += 1;
             overlaps += u32::from(last_position.replace(token.position) == Some(token.position));
             // Terms are charged for after each value, but one value may make more than can be held.

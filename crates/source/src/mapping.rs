@@ -63,8 +63,11 @@ pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schem
 
 /// Reads a request to add to the mapping of an index that has this one.
 pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
-    let Schema { fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, options, .. } =
+    let Schema { mut fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, options, .. } =
         parse_mapping_into(emptied(schema), mappings)?;
+    // A field that was copied from an older index has no prefixes, and its documents would be missing from them.
+    let lacks_prefixes = |name: &str| schema.find(name).is_some_and(|(_, known)| schema.prefix_field(known).is_none());
+    fields.retain(|field| !(field.is_of_prefixes() && field.search_box().is_some_and(lacks_prefixes)));
     let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
     Ok(MappingChange {
         fields,
@@ -389,7 +392,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
     }
     field.options.sort_unstable();
     field.options.dedup();
-    let generated = varieties::generated(&field);
+    let generated = varieties::generated(schema, &field);
     for field in [field].into_iter().chain(generated) {
         schema.check_room(&field.name)?;
         schema.fields.push(field);

@@ -23,7 +23,7 @@ const MAX_LISTED_BYTES: usize = 255;
 pub(crate) fn name_of(variety: Variety) -> &'static str {
     let variety = match variety {
         Variety::IpOrder => Variety::Ip,
-        Variety::SearchAsYouType(_) | Variety::Shingles(_) => Variety::SearchAsYouType(3),
+        Variety::SearchAsYouType(_) | Variety::Shingles(_) | Variety::Prefixes(_) => Variety::SearchAsYouType(3),
         other => other,
     };
     VARIETIES.iter().find(|(.., other)| *other == variety).map_or("", |(name, ..)| name)
@@ -126,7 +126,7 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
 }
 
 /// The multi-fields that come with a field.
-pub(crate) fn generated(parent: &Field) -> Vec<Field> {
+pub(crate) fn generated(schema: &Schema, parent: &Field) -> Vec<Field> {
     let child = |name: &str, variety| {
         let mut field = Field { name: format!("{}.{name}", parent.name), stored: false, ..parent.clone() };
         field.options.retain(|option| !matches!(option, FieldOption::Variety(_) | FieldOption::CopyTo(_)));
@@ -137,7 +137,14 @@ pub(crate) fn generated(parent: &Field) -> Vec<Field> {
     match parent.variety() {
         Some(Variety::Ip) => vec![Field { indexed: false, doc_values: true, ..child(ADDRESS_ORDER, Variety::IpOrder) }],
         Some(Variety::SearchAsYouType(most)) => {
-            (2..=most).map(|size| child(&format!("_{size}gram"), Variety::Shingles(size))).collect()
+            let prefixes = schema.analyzers.are_of_version_10.0.then(|| {
+                let mut field = child("_index_prefix", Variety::Prefixes(most));
+                field.options.retain(|option| *option != FieldOption::NoNorms);
+                field.options.push(FieldOption::NoNorms);
+                field.options.sort_unstable();
+                field
+            });
+            (2..=most).map(|size| child(&format!("_{size}gram"), Variety::Shingles(size))).chain(prefixes).collect()
         }
         _ => Vec::new(),
     }

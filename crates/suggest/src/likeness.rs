@@ -147,7 +147,8 @@ impl<'a> Likeness<'a> {
             let other = other.as_deref().unwrap_or(index);
             item.drop_default("routing", Json::Null);
             let routing = item.read("routing", json::string)?;
-            let given = item.take("doc");
+            let mut given = item.take("doc");
+            given.iter_mut().for_each(epochal_dsl::numerals::make_strings);
             // As in OpenSearch, [fields] does not narrow a document that is spelt out.
             let fields = if given.is_some() { &fields_with_words(&index.schema) } else { &self.fields };
             let source = match given {

@@ -2,7 +2,7 @@
 """In `._2gram`, a text misses a phrase of its very words if it was indexed with synonyms of several words.
 
 Promised (38): phrases match as in OpenSearch, which finds each of these. bb576157 finds the first.
-Cause: not established. The shingles of all readings share one row of positions, where the text's own seem not to be neighbours.
+Cause: where words share a position, the shingles and their positions were not Lucene's (crates/source/src/analyzer/search_box.rs).
 Control (CONTROL=1): each synonym is one word.
 """
 from rig import *

@@ -12,7 +12,8 @@ pub const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 
 pub fn describe(aliases: &[&Alias]) -> Map<String, Json> {
     let definition = |alias: &Alias| {
-        let filter = alias.filter.0.as_deref().and_then(|filter| Some(("filter", filter.parse().ok()?)));
+        let filter =
+            alias.filter.0.as_deref().and_then(|filter| Some(("filter", epochal_dsl::numerals::read(filter)?)));
         let routings = [("index_routing", &alias.index_routing.0), ("search_routing", &alias.search_routing.0)];
         let routings = routings.into_iter().filter_map(|(key, routing)| Some((key, routing.as_deref()?.into())));
         Json::from_iter(

@@ -15,7 +15,7 @@ const MAX_ANALYSIS_BYTES: usize = 32 << 20;
 pub async fn analyze(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let body = json::parse_search(&request.required_body()?, request.meter())?;
     request.meter().spend(MAX_ANALYSIS_BYTES)?;
-    let rules = request.gateway.analysis_rules();
+    let rules = request.gateway.known_analysis_rules();
     let answer = |schema: Option<&Schema>, meter: Meter| {
         meter
             .in_turn(MAX_ANALYSIS_BYTES, || epochal_source::inspect_analysis(schema, &body, rules))?

@@ -154,10 +154,8 @@ pub(super) fn request_for<'a>(
     let mut definition = indexes::description(&own, index, copies, Part::All);
     if let Some(settings) = definition["settings"]["index"].as_object_mut() {
         settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
-        match index.schema.analyzers.rules() {
-            None | Some(AnalysisRules::V7) => {}
-            Some(AnalysisRules::V8) => drop(settings.insert(super::settings::ANALYSIS_RULES.into(), "8".into())),
-        }
+        let rules = index.schema.analyzers.rules().and_then(super::settings::saved_rules);
+        settings.extend(rules.map(|rules| (super::settings::ANALYSIS_RULES.into(), rules)));
     }
     definition
 }
@@ -166,7 +164,7 @@ pub(super) fn request_for<'a>(
 pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
     let describe = |template: &Arc<IndexTemplate>| {
         let api = if template.kind == TemplateKind::Legacy { "_template" } else { "_index_template" };
-        let definition: Json = template.definition.parse().expect("a gateway wrote it as JSON");
+        let definition = epochal_dsl::numerals::read(&template.definition).expect("a gateway wrote it as JSON");
         let definition = super::templates::with_whole_aliases(template, definition);
         let rules = if template.schema.analyzers.rules() == Some(AnalysisRules::V7) { 7 } else { 8 };
         let has_routing =

@@ -31,7 +31,6 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     // Libraries send what differs from what they asked for, as it does if they asked for one shard.
     let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
     let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;
-    let rules = request.gateway.analysis_rules();
     let mut obstacles = Obstacles::default();
     let Changes { kept, analysis } =
         Changes::parse_noting(settings, request.gateway.copies(), request.warnings, &mut obstacles)?;
@@ -63,7 +62,10 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let resets = BTreeSet::from_iter(nulls.chain(others));
     let with_resets = |schema: &Schema, resets: &BTreeSet<&str>| {
         // Stored documents were indexed by the rules that the index has.
-        let rules = schema.analyzers.rules().filter(|_| !schema.is_blank()).unwrap_or(rules);
+        let rules = match schema.analyzers.rules() {
+            Some(AnalysisRules::V7) if schema.is_blank() => AnalysisRules::V8,
+            own => own.unwrap_or(AnalysisRules::V8),
+        };
         let analyzers = analyzers_with(&schema.analyzers, resets, &analysis, preserves_existing, rules);
         let analyzers = analyzers.map_err(|failure| ErrorKind::IllegalArgument.because(failure.reason))?;
         let updated_fields = Since(epochal_source::follow_default_search(schema, &analyzers));

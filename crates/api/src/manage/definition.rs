@@ -126,7 +126,8 @@ impl Draft {
         if is_restored && inherited.is_none() || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         } else {
-            rules = inherited.unwrap_or(rules);
+            // Only the patterns of the first rules would mean something else today.
+            rules = inherited.filter(|&it| it == AnalysisRules::V7).unwrap_or(rules);
         }
         let is_closed = is_restored && settings.remove(Schema::CLOSED).is_some();
         let mut obstacles = Obstacles::default();

@@ -12,7 +12,8 @@ use epochal_dsl::json::Object;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_gateway::{Read, ReadOptions, Reader, Remapped};
 use epochal_model::{
-    Alias, AliasChange, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind, check_index_name,
+    Alias, AliasChange, AnalysisRules, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind,
+    check_index_name,
 };
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -55,7 +56,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     if !draft.is_restored {
         draft.check_as_new()?;
     }
-    let rules = request.gateway.analysis_rules();
+    let rules = request.analysis_rules().await?;
     let Request { gateway, deadline, .. } = request;
     let definition = async {
         if !ignores_templates && let Some((kind, template)) = templates::draft_for(&request, name).await? {
@@ -93,7 +94,9 @@ pub async fn create_like(
     original: Arc<Index>,
 ) -> Result<()> {
     let Request { gateway, deadline, .. } = *request;
-    let Definition { sharding, schema, common_filters, .. } = define_like(request, differences, original).await?;
+    let rules = request.analysis_rules().await?;
+    let Definition { sharding, schema, common_filters, .. } =
+        define_like(request, differences, original, rules).await?;
     let fields = schema.fields.clone();
     let created = gateway.create_aliased_index(name, sharding, schema, Vec::new(), request.terms()?, deadline.left());
     created.await.map_err(|error| Failure::from(error).about(name))?;
@@ -108,7 +111,10 @@ pub async fn is_still_like(
     differences: Option<Json>,
     original: Arc<Index>,
 ) -> Result<bool> {
-    let [then, now] = [made.schema.clone(), define_like(request, differences, original).await?.schema].map(|mut it| {
+    // The cluster's upgrade may have been finished since.
+    let rules = made.schema.analyzers.rules().unwrap_or(AnalysisRules::V8);
+    let now = define_like(request, differences, original, rules).await?.schema;
+    let [then, now] = [made.schema.clone(), now].map(|mut it| {
         it.settings.retain(|name, _| !Schema::WRITE_BLOCKS.contains(&name.as_str()));
         it.unknown_fields_in.retain(|path, _| made.schema.objects.contains(path));
         (it.settings, it.analyzers, it.unknown_fields, it.unknown_fields_in, it.templates, it.options, it.meta)
@@ -116,7 +122,12 @@ pub async fn is_still_like(
     Ok(then == now)
 }
 
-async fn define_like(request: &Request<'_>, differences: Option<Json>, original: Arc<Index>) -> Result<Definition> {
+async fn define_like(
+    request: &Request<'_>,
+    differences: Option<Json>,
+    original: Arc<Index>,
+    rules: AnalysisRules,
+) -> Result<Definition> {
     let like = super::backup::request_for(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
@@ -125,7 +136,7 @@ async fn define_like(request: &Request<'_>, differences: Option<Json>, original:
     like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
     draft.original = Some(original);
-    draft.finish(request.gateway.copies(), request.gateway.analysis_rules(), request.warnings)
+    draft.finish(request.gateway.copies(), rules, request.warnings)
 }
 
 /// For a failure that depends on what the catalog holds now. An earlier copy of the request may have found it otherwise,
@@ -284,7 +295,8 @@ pub async fn descriptions(
             let mut text = b"{".to_vec();
             for index in &indexes {
                 meter.check_time()?;
-                let Some(description) = describe(index, aliases_of(index)).as_ref().map(Json::to_string) else {
+                let Some(description) = describe(index, aliases_of(index)).as_ref().map(epochal_dsl::numerals::write)
+                else {
                     continue;
                 };
                 // The buffer grows by doubling.

@@ -214,11 +214,21 @@ impl Changes {
 /// The setting in which a backup records an index's [`AnalysisRules`], by their version. It leaves out those of version 7.
 pub const ANALYSIS_RULES: &str = "analysis_rules";
 
+/// The value of that setting.
+pub fn saved_rules(rules: AnalysisRules) -> Option<Json> {
+    match rules {
+        AnalysisRules::V7 => None,
+        AnalysisRules::V8 => Some("8".into()),
+        AnalysisRules::V10 => Some("10".into()),
+    }
+}
+
 /// The rules that a restored index had, so that it finds what it found. `newest` are the newest that the cluster knows.
 pub fn restored_rules(saved: Option<Json>, newest: AnalysisRules) -> Result<AnalysisRules> {
     match saved.map(|version| json::count(ANALYSIS_RULES, version)).transpose()? {
         None => Ok(AnalysisRules::V7),
         Some(8) if newest >= AnalysisRules::V8 => Ok(AnalysisRules::V8),
+        Some(10) if newest >= AnalysisRules::V10 => Ok(AnalysisRules::V10),
         Some(version) => Err(Failure::illegal(format!(
             "the index's analyzers need cluster version {version}: finish the cluster's upgrade first"
         ))),
@@ -232,7 +242,7 @@ pub fn analyzers(analysis: Flat, is_restored: bool, rules: AnalysisRules) -> Res
         nest(&mut nested, &name, value)?;
     }
     let parse = if is_restored { epochal_source::parse_restored_analyzers } else { epochal_source::parse_analyzers };
-    Ok(nested.get("analysis").map(|analysis| parse(analysis, rules)).transpose()?.unwrap_or_default())
+    Ok(nested.get("analysis").map_or(Ok(Analyzers::under(rules)), |analysis| parse(analysis, rules))?)
 }
 
 /// Something for each name that some refused settings define, so that the mapping can be checked even so.

@@ -58,7 +58,7 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
-    let rules = request.gateway.analysis_rules();
+    let rules = request.analysis_rules().await?;
     let mut ignores_routing = false;
     if request.is_restoring() {
         // A release that saved no rules kept no `_routing` either.
@@ -81,7 +81,7 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     if !common_filters.is_empty() || aliases.iter().any(|alias| alias.name.contains("{index}")) {
         return Err(Failure::illegal("[common_filters], and [{index}] in an alias, are not supported in a template"));
     }
-    let definition = shown.to_string();
+    let definition = epochal_dsl::numerals::write(&shown);
     let template = IndexTemplate { kind, name: name.into(), patterns, priority, definition, sharding, schema, aliases };
     // An earlier release did not count the filters of its aliases.
     if !request.is_restoring() {
@@ -152,7 +152,7 @@ pub async fn draft_for(request: &Request<'_>, index: &str) -> Result<Option<(Tem
     let templates = request.gateway.templates(request.deadline.left()).await?;
     let Some(template) = IndexTemplate::choose(&templates, index) else { return Ok(None) };
     let draft = draft_of(request, template)?;
-    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.gateway.analysis_rules()))))
+    Ok(Some((template.kind, as_it_was_taken(draft, request.gateway.copies(), request.analysis_rules().await?))))
 }
 
 fn draft_of(request: &Request<'_>, template: &IndexTemplate) -> Result<Draft> {
@@ -197,7 +197,7 @@ fn show(request: &Request<'_>, kind: TemplateKind, names: &str, templates: &[Arc
             json!({"index_templates": found.into_iter().map(entry).collect::<Json>()})
         }
     };
-    Ok(Reply::new(if is_missing { 404 } else { 200 }, body.to_string().into_bytes()))
+    Ok(Reply::new(if is_missing { 404 } else { 200 }, epochal_dsl::numerals::write(&body).into_bytes()))
 }
 
 pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -> Result<Reply> {

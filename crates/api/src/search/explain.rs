@@ -166,6 +166,7 @@ fn outlines(query: Query, boost: f32) -> Vec<Outline> {
             .chain(each(clauses.filter, Role::Filter, 1.0))
             .chain(each(clauses.must_not, Role::Excluded, 1.0))
             .collect(),
+        Query::Delegated(both) => outlines(both.run, boost),
         Query::Best(options, _) => each(options, Role::Optional, boost).collect(),
         Query::FunctionScore(scored) if !is_lone_function(&scored) => {
             let alone = |WeightedFunction { filter, function, weight }| {
@@ -204,6 +205,11 @@ fn describe(schema: &Schema, query: &Query) -> String {
         Query::LoosePhrase(loose) => {
             format!("weight({}:\"{}\"~{})", name(&loose.field), shown(&mut loose.places.iter().flatten()), loose.slop)
         }
+        Query::PhrasePrefix(phrase) => {
+            let words = shown(&mut phrase.stretches.iter().flatten().flatten().flatten());
+            format!("weight({}:\"{words}*\")", name(&phrase.field))
+        }
+        Query::Delegated(both) => describe(schema, &both.run),
         Query::Fuzzy(fuzzy) => format!("weight({}:{}~{})", name(&fuzzy.field), fuzzy.word, fuzzy.edits),
         Query::Blended(words, _) => format!("weight(Blended({}))", shown(&mut words.iter().map(|(_, word, _)| word))),
         Query::Terms(field, words) => format!("{}:({})", name(field), shown(&mut words.iter())),

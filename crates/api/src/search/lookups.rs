@@ -93,7 +93,9 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
         return Ok(fields.get_mut(&path).map(Json::take).map(json::one_or_many).unwrap_or_default());
     }
     // Each value is kept with what is left of the path.
-    let (mut open, mut values) = (vec![(json::parse_search(found.source(), meter_of(reader))?, &path[..])], Vec::new());
+    let mut source = json::parse_search(found.source(), meter_of(reader))?;
+    epochal_dsl::numerals::make_strings(&mut source);
+    let (mut open, mut values) = (vec![(source, &path[..])], Vec::new());
     while let Some((value, rest)) = open.pop() {
         let after = |key: &str| if key == rest { Some("") } else { rest.strip_prefix(key)?.strip_prefix('.') };
         match value {

@@ -417,7 +417,7 @@ fn epochs_carry_no_synonyms() {
     let analyzer =
         Some(Pipeline { char_filters: Vec::new(), tokenizer: Tokenizer::Standard, filters, rules: Default::default() });
     let by_name = [("asked".into(), Namesakes { analyzer, normalizer: None })].into();
-    let analyzers = Some(Analyzers { by_name, definition: "as given".into() });
+    let analyzers = Some(Analyzers { by_name, definition: "as given".into(), ..Analyzers::default() });
     remap(&mut state, MappingChange { analyzers, ..MappingChange::default() });
     let (target, index) = state.catalog.target("things").unwrap();
     let whole = index.schema.weight();

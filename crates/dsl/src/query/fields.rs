@@ -164,27 +164,31 @@ impl Compiler<'_> {
             let field = if let Searched::Text(id) = group[0].searched { id } else { FieldId(0) };
             let query = self.in_text(field, self.text(group[0].name, &wanted.value)?, wanted)?;
             self.add_clauses((self.clauses - clauses_before) * (group.len() - 1))?;
-            queries.push(self.spread(query, &group, fields)?);
+            queries.push(self.spread(query, &group, fields, wanted)?);
         }
         queries.retain(|query| !matches!(query, Query::Best(options, _) if options.is_empty()));
         Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, fields.others) })
     }
 
     /// Makes a query for one field's words look for each of them in all of a group.
-    fn spread(&mut self, query: Query, group: &[Member], fields: &Fields) -> Result<Query> {
+    fn spread(&mut self, query: Query, group: &[Member], fields: &Fields, wanted: &Wanted) -> Result<Query> {
         let mut each = |queries: Vec<Query>| -> Result<Vec<Query>> {
-            queries.into_iter().map(|query| self.spread(query, group, fields)).collect()
+            queries.into_iter().map(|query| self.spread(query, group, fields, wanted)).collect()
         };
         match query {
             Query::Bool(clauses) => {
                 Ok(Query::Bool(Bool { must: each(clauses.must)?, should: each(clauses.should)?, ..clauses }))
             }
             Query::Best(options, others) => Ok(Query::Best(each(options)?, others)),
+            Query::Delegated(delegated) => self.spread(delegated.asked, group, fields, wanted),
             Query::Term(_, word) => self.blend(&[word], group, fields),
             Query::Synonyms(_, words) => self.blend(&words, group, fields),
             Query::Phrase(_, stretches) => {
+                let exact = &Wanted { manner: Manner::Phrase, slop: 0, ..wanted.clone() };
                 let phrase = |&Member { name, searched, boost }: &Member| match searched {
-                    Searched::Text(field) => Ok(Query::Boost(Query::Phrase(field, stretches.clone()).into(), boost)),
+                    Searched::Text(field) => {
+                        Ok(Query::Boost(self.phrase(field, stretches.clone(), true, exact)?.into(), boost))
+                    }
                     _ => self.forgiven(Err(no_phrase_in(name)), fields.is_lenient),
                 };
                 Ok(Query::Best(group.iter().map(phrase).collect::<Result<_>>()?, fields.others))

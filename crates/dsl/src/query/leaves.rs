@@ -301,7 +301,8 @@ impl Compiler<'_> {
                 .is_some_and(|(_, it)| it.variety().is_some()) =>
             {
                 Err(Failure::against_mapping(since(
-                    "prefixes are not indexed apart; use a [bool_prefix] on its parent",
+                    "only a [search_as_you_type] in an index from cluster version 10 on has it; reindex, or use a \
+                     [bool_prefix] on its parent",
                 )))
             }
             Some((_, field)) if field.variety().is_some_and(|it| it.is_structured() || it == Variety::Binary) => {

@@ -10,6 +10,7 @@ mod patterns;
 mod query_string;
 mod scoring;
 mod scripts;
+mod search_box;
 mod simple_query_string;
 mod strings;
 #[cfg(test)]

@@ -128,7 +128,7 @@ impl Compiler<'_> {
                 _ => {
                     let prefix = compiler.folded(named, name, text)?;
                     let Some((field, key)) = compiler.terms_of("prefix", name)? else { return Ok(NO_CHOICE) };
-                    compiler.begun_by(field, key + &compiler.normalized(field, prefix)?)
+                    compiler.begun_by(field, key + &compiler.normalized(field, prefix)?, syntax == Syntax::Lucene)
                 }
             }
         })?;
@@ -159,9 +159,15 @@ impl Compiler<'_> {
                 false => Ok(word.clone()),
             };
             let mut words: Vec<String> = words.iter().map(normalize).collect::<Result<_>>()?;
+            let begun_by = |word: String| match syntax {
+                Syntax::Lucene => {
+                    self.by_indexed_prefix(field, &word, true, Query::beginning_with(field, word.clone()))
+                }
+                Syntax::Simple => Query::beginning_with(field, word),
+            };
             clauses.push(match (words.len(), is_last) {
-                (1, true) if number == 1 => return Ok(Query::beginning_with(field, words.remove(0))),
-                (1, true) => Query::beginning_with(field, words.remove(0)),
+                (1, true) if number == 1 => return Ok(begun_by(words.remove(0))),
+                (1, true) => begun_by(words.remove(0)),
                 (1, false) => Query::Term(field, words.remove(0)),
                 (_, false) => Query::Synonyms(field, BTreeSet::from_iter(words).into_iter().collect()),
                 (_, true) => {

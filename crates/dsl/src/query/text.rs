@@ -1,12 +1,13 @@
 //! The queries whose text is analyzed, and those for words that are unfinished or misspelled.
 
 use super::leaves::Searched;
+use super::search_box::{any_term, delegated};
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Stretch, Symbol, Variety};
+use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, PhrasePrefix, Query, Stretch, Symbol, Variety};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
 use std::ops::Bound;
@@ -67,10 +68,14 @@ impl Wanted {
 
 impl<'a> Compiler<'a> {
     pub(super) fn analyzer_for(&self, field: FieldId, wanted: &Wanted) -> Result<Analyzer<'a>> {
-        match &wanted.analyzer {
-            None => Ok(Analyzer::of_searches(self.schema, self.schema.field(field))),
-            Some(name) => self.analyzer_named(name),
+        if let Some(name) = &wanted.analyzer {
+            return self.analyzer_named(name);
         }
+        let field = self.schema.field(field);
+        let analyzer = Analyzer::of_searches(self.schema, field);
+        // So in OpenSearch a word in quotes finds the longer ones that it begins, if all fields are searched.
+        let is_phrase = matches!(wanted.manner, Manner::Phrase | Manner::PhraseAsTyped);
+        Ok(if is_phrase && field.is_of_prefixes() { analyzer.of_single_words() } else { analyzer })
     }
 
     fn analyzer_named(&self, name: &str) -> Result<Analyzer<'a>> {
@@ -115,7 +120,7 @@ impl<'a> Compiler<'a> {
             return Ok(Query::beginning_with(key.field(), key.term(&value)));
         }
         let Some(field) = self.words_of("prefix", name)? else { return Ok(Query::None) };
-        self.begun_by(field, self.normalized(field, value)?)
+        self.begun_by(field, self.normalized(field, value)?, false)
     }
 
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -276,25 +281,26 @@ impl<'a> Compiler<'a> {
         let bytes: usize = stretches.iter().flatten().flatten().flatten().map(String::len).sum();
         self.meter.spend(COPIES_OF_A_KEYWORD * bytes.saturating_sub(text.len()))?;
 
-        let is_unfinished = self.is_unfinished(analyzer, text, &stretches, wanted)?;
+        // Where a synonym has several words, OpenSearch does not look at what follows the last.
+        let is_unfinished = self.is_unfinished(analyzer, text, &stretches, wanted)?
+            || wanted.manner == Manner::AsTyped && self.is_graph(&stretches);
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {
             return Ok(wanted.without_words());
         }
         let is_phrase = wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0]));
-        if wanted.manner == Manner::PhraseAsTyped || is_phrase && wanted.slop > 0 {
-            return self.loose_phrase(field, &stretches, wanted);
-        }
-        if is_phrase {
-            return Ok(Query::Phrase(field, stretches));
+        if wanted.manner == Manner::PhraseAsTyped || is_phrase {
+            return self.phrase(field, stretches, skipped == 0, wanted);
         }
         let has_late_synonyms = skipped > 0 && stretches[0].len() > 1;
         if wanted.manner == Manner::Phrase && has_late_synonyms {
             // After a stop word Lucene takes this for a phrase of one stretch, and scores its synonyms apart.
-            let should =
-                stretches.into_iter().flatten().flatten().flatten().map(|word| Query::Term(field, word)).collect();
-            return require_optional(Bool { should, ..Bool::default() }, None);
+            let is_possible = !self.schema.field(field).is_of_prefixes();
+            return any_term(
+                field,
+                stretches.into_iter().flatten().flatten().flatten().filter(|_| is_possible).collect(),
+            );
         }
         // Lucene spares a lone word its `minimum_should_match`, unless it has synonyms and follows a stop word.
         let is_lone = stretches.len() == 1 && !has_several_words(&stretches[0]) && !has_late_synonyms;
@@ -391,8 +397,76 @@ impl<'a> Compiler<'a> {
         Ok(self.meter.in_turn(MAX_SEARCH_COST as usize, || within(MAX_SEARCH_COST))?.flatten())
     }
 
-    /// With synonyms of several words, each way to read the text is a phrase of its own.
-    fn loose_phrase(&mut self, field: FieldId, stretches: &[Stretch], wanted: &Wanted) -> Result<Query> {
+    /// Whether Lucene takes a text for a graph, which it looks for in other ways.
+    fn is_graph(&self, stretches: &[Stretch]) -> bool {
+        self.meter.cluster_version >= ClusterVersion::V10 && stretches.iter().any(has_several_words)
+    }
+
+    /// Any phrase that has several words or is unfinished. It `begins_its_text` unless a stop word came before it.
+    pub(super) fn phrase(
+        &mut self,
+        field: FieldId,
+        stretches: Vec<Stretch>,
+        begins_its_text: bool,
+        wanted: &Wanted,
+    ) -> Result<Query> {
+        if self.schema.field(field).is_of_prefixes() {
+            return self.among_prefixes(field, stretches, wanted);
+        }
+        let words = (begins_its_text && self.schema.field(field).search_box().is_some()).then(|| stretches.clone());
+        let query = match wanted.manner {
+            _ if wanted.slop > 0 => self.sloppy_phrase(field, &stretches, wanted)?,
+            Manner::PhraseAsTyped => self.unfinished_phrase(field, stretches, wanted)?,
+            _ => Query::Phrase(field, stretches),
+        };
+        match words {
+            Some(words) => self.by_shingles(field, &words, wanted, query),
+            None => Ok(query),
+        }
+    }
+
+    /// In a graph, even the synonyms of single words are ways of their own. If those are too many, they share their places.
+    fn sloppy_phrase(&mut self, field: FieldId, stretches: &[Stretch], wanted: &Wanted) -> Result<Query> {
+        if self.is_graph(stretches)
+            && let Some(query) = self.added(|it| it.loose_phrase(field, stretches, true, wanted))?
+        {
+            return Ok(query);
+        }
+        self.loose_phrase(field, stretches, false, wanted)
+    }
+
+    /// Takes a phrase that has no slop.
+    pub(super) fn unfinished_phrase(
+        &mut self,
+        field: FieldId,
+        stretches: Vec<Stretch>,
+        wanted: &Wanted,
+    ) -> Result<Query> {
+        let phrase = PhrasePrefix { field, stretches, completions: wanted.completions };
+        let endings = Vec::from_iter(phrase.endings().map(|(_, prefix)| prefix.clone()));
+        let is_of_shingles = matches!(self.schema.field(field).variety(), Some(Variety::Shingles(_)));
+        let are_indexed = is_of_shingles && endings.iter().all(|prefix| Variety::is_indexed_prefix(prefix));
+        match self.prefix_field(field).filter(|_| are_indexed) {
+            _ if self.is_graph(&phrase.stretches) => {}
+            Some(prefixes) if phrase.stretches.len() == 1 => {
+                let asked = self.loose_phrase(field, &phrase.stretches, false, wanted)?;
+                return Ok(delegated(asked, Query::Synonyms(prefixes, endings)));
+            }
+            Some(_) => {}
+            None => return self.loose_phrase(field, &phrase.stretches, false, wanted),
+        }
+        self.add_expansions(endings.len() * wanted.completions.min(MAX_CLAUSES))?;
+        Ok(Query::PhrasePrefix(phrase.into()))
+    }
+
+    /// With synonyms of several words, each way to read the text is a phrase of its own. So it is with any, if it `parts_all`.
+    fn loose_phrase(
+        &mut self,
+        field: FieldId,
+        stretches: &[Stretch],
+        parts_all: bool,
+        wanted: &Wanted,
+    ) -> Result<Query> {
         let mut ways: Vec<Vec<Vec<String>>> = vec![Vec::new()];
         let may_share_positions = wanted.slop > 0 && stretches.iter().any(has_several_words);
         for stretch in stretches {
@@ -401,6 +475,7 @@ impl<'a> Compiler<'a> {
                 stretches.iter().filter(|it| it.iter().flatten().flatten().any(|it| it == word)).count() > 1
             };
             if has_several_words(stretch)
+                || parts_all && stretch.len() > 1
                 || may_share_positions && stretch.len() > 1 && stretch.iter().flatten().flatten().any(recurs)
             {
                 let words: usize = ways.iter().flatten().map(Vec::len).sum();
@@ -448,7 +523,9 @@ impl<'a> Compiler<'a> {
         {
             let word = std::mem::take(word);
             return match &wanted.fuzziness {
-                _ if is_unfinished => Ok(Query::beginning_with(field, word)),
+                _ if is_unfinished => {
+                    Ok(self.by_indexed_prefix(field, &word, false, Query::beginning_with(field, word.clone())))
+                }
                 Some(fuzziness) => self.near(field, word, fuzziness),
                 None => Ok(Query::Term(field, word)),
             };
@@ -456,11 +533,14 @@ impl<'a> Compiler<'a> {
         if !has_several_words(&stretch) {
             return Ok(Query::Synonyms(field, stretch.into_iter().flatten().flatten().collect()));
         }
+        let is_unfinished = is_unfinished && self.is_graph(std::slice::from_ref(&stretch));
+        let manner = if is_unfinished { Manner::PhraseAsTyped } else { Manner::Phrase };
+        let exact = &Wanted { manner, slop: 0, ..wanted.clone() };
         let mut should = Vec::new();
         for reading in stretch {
             let mut words: Vec<Stretch> = reading.into_iter().map(|word| vec![vec![word]]).collect();
-            should.push(if words.len() > 1 && wanted.keeps_synonyms_whole {
-                Query::Phrase(field, words)
+            should.push(if (words.len() > 1 || is_unfinished) && wanted.keeps_synonyms_whole {
+                self.phrase(field, words, true, exact)?
             } else {
                 words.retain(|word| !is_gap(word));
                 let must =
@@ -576,10 +656,10 @@ fn with_a_gap_filled(fields: &[FieldId], shingle: &str) -> impl Iterator<Item = 
     })
 }
 
-fn is_gap(stretch: &Stretch) -> bool {
+pub(super) fn is_gap(stretch: &Stretch) -> bool {
     stretch.iter().flatten().all(Option::is_none)
 }
 
-fn has_several_words(stretch: &Stretch) -> bool {
+pub(super) fn has_several_words(stretch: &Stretch) -> bool {
     stretch.iter().any(|reading| reading.len() > 1)
 }

@@ -98,11 +98,12 @@ impl Compiler<'_> {
         Ok(if self.scoring { scored.into() } else { scored.query })
     }
 
-    /// A `prefix` that has been normalized.
-    pub(super) fn begun_by(&mut self, field: FieldId, prefix: String) -> Result<Query> {
-        self.across_shingles(field, &prefix, |_, id, text, is_whole| {
+    /// A `prefix` that has been normalized. If it is indexed and `is_weighed`, it scores as a word does.
+    pub(super) fn begun_by(&mut self, field: FieldId, prefix: String, is_weighed: bool) -> Result<Query> {
+        let asked = self.across_shingles(field, &prefix, |_, id, text, is_whole| {
             Ok(if is_whole { Query::Terms(id, vec![text.into()]) } else { Query::beginning_with(id, text.into()) })
-        })
+        })?;
+        Ok(self.by_indexed_prefix(field, &prefix, is_weighed, asked))
     }
 
     /// In any field of a `search_as_you_type`, a prefix may have as many words as the longest shingle, and may end with a space.

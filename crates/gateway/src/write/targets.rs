@@ -14,8 +14,8 @@ use crate::{Shared, no_majority};
 use epochal_coordinator::{Catalog, Grounds, Growth, Intent, Target, UnknownPath};
 use epochal_model::cost::Estimate;
 use epochal_model::{
-    Account, Action, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate, Prepaid, Schema, Seq,
-    Sharding, Unmappable, Update, Write, check_index_name,
+    Account, Action, AnalysisRules, Analyzers, ApiKey, Epoch, Error, ErrorKind, Expect, Index, IndexId, IndexTemplate,
+    Prepaid, Schema, Seq, Sharding, Unmappable, Update, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -145,8 +145,9 @@ impl Shared {
             let as_applied = || super::by_name::as_applied(writes, &view.catalog, limits.is_some());
             let writes = &*in_proportion_to(size_of_val(writes), as_applied);
             let by = Deadline::at(deadline);
+            let rules = AnalysisRules::at(self.coordinator.roster().cluster_version);
             let (mut targets, mut needs) =
-                survey(&view.catalog, (writes, limits.is_some()), &uncreatable, &account.part(), by).await?;
+                survey(&view.catalog, rules, (writes, limits.is_some()), &uncreatable, &account.part(), by).await?;
             let is_settled = fresh || targets.refusals.is_empty() && targets.may_grow.is_empty();
             if fresh && needs.is_empty() && !targets.may_grow.is_empty() {
                 let rehearsed =
@@ -220,6 +221,7 @@ fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(),
 /// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
     catalog: &Catalog,
+    rules: AnalysisRules,
     (writes, is_limited): (&[Write], bool),
     uncreatable: &BTreeMap<String, Error>,
     scratch: &Account,
@@ -312,7 +314,10 @@ async fn survey(
         Some(IndexTemplate { sharding, schema, aliases, .. }) => {
             Intent::CreateIndex(name.into(), *sharding, schema.clone(), aliases.clone())
         }
-        None => Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new()),
+        None => {
+            let schema = Schema { analyzers: Analyzers::under(rules), ..Schema::default() };
+            Intent::CreateIndex(name.into(), Sharding::default(), schema, Vec::new())
+        }
     };
     // The next survey finds the rest still missing.
     let needs = Vec::from_iter(missing.into_iter().map(create).take_while(until_full(MAX_BYTES_OF_NEW_INDEXES)));

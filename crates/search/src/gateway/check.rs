@@ -68,12 +68,14 @@ impl Check {
         stretches: &[Stretch],
         slop: u32,
     ) -> Result<Check, Error> {
-        field(searcher.index, id)?;
+        let may_have_positions = !field(searcher.index, id)?.is_of_prefixes();
         let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };
-        let without_positions =
-            |query| Query::Bool(Bool { must: vec![query], filter: vec![Query::WithoutPositions], ..Bool::default() });
+        let without_positions = |query| {
+            let filter = Vec::from_iter(may_have_positions.then_some(Query::WithoutPositions));
+            Query::Bool(Bool { must: vec![query], filter, ..Bool::default() })
+        };
         Ok(Check {
             field: id,
             test: Test::Phrase(Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight)),

@@ -252,6 +252,8 @@ impl Compiler<'_> {
             | Query::Phrase(..)
             | Query::Wildcard(_)
             | Query::LoosePhrase(_)
+            | Query::PhrasePrefix(_)
+            | Query::Delegated(_)
             | Query::Blended(..) => unreachable!("these have been rewritten"),
         };
         Ok((condition, Score::Constant(boost.unwrap_or(0.0))))

@@ -52,8 +52,13 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// `None` unless the search goes by the statistics of several indexes, and one of them has the word.
     pub(super) fn pooled_weight(&self, id: FieldId, word: &str) -> Option<Weight> {
-        let pooled = self.groups.pooled_statistics()?.0.get(&self.index.schema.field(id).name)?;
-        Some(pooled.totals.weight(*pooled.holders.get(word)?, similarity(self.index, id)))
+        self.pooled_weight_among(id, id, word)
+    }
+
+    /// The same, as if the documents that have the word were some of those of another field.
+    pub(super) fn pooled_weight_among(&self, among: FieldId, id: FieldId, word: &str) -> Option<Weight> {
+        let of = |id| self.groups.pooled_statistics()?.0.get(&self.index.schema.field(id).name);
+        Some(of(among)?.totals.weight(*of(id)?.holders.get(word)?, similarity(self.index, among)))
     }
 
     /// This index's share of the statistics by which some queries score.
@@ -85,6 +90,9 @@ impl<G: Groups> Searcher<'_, G> {
                 }
                 Query::LoosePhrase(loose) if loose.completions.is_none() => (loose.field, loose.places.concat()),
                 Query::LoosePhrase(loose) => return self.gather_into(&self.completed(loose).await?, gathered).await,
+                Query::PhrasePrefix(phrase) => {
+                    return self.gather_into(&self.words_weighing(phrase).await?, gathered).await;
+                }
                 Query::Fuzzy(fuzzy) if field(self.index, fuzzy.field)?.indexed => {
                     (fuzzy.field, self.nearest_words(fuzzy).await?.into_iter().map(|(word, _)| word).collect())
                 }
@@ -122,6 +130,7 @@ fn scored_parts(query: &Query) -> Vec<&Query> {
         Query::Bool(clauses) => clauses.must.iter().chain(&clauses.should).collect(),
         Query::Best(options, _) => options.iter().collect(),
         Query::Boost(inner, _) => vec![inner],
+        Query::Delegated(both) => vec![&both.run],
         Query::Nested(nested) if nested.score_mode.is_some() => vec![&nested.query],
         Query::FunctionScore(scored)
             if scored.boost_mode != BoostMode::Replace || scored.functions.is_empty() || scored.reads_score() =>

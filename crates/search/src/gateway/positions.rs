@@ -19,8 +19,8 @@ impl<G: Groups> Searcher<'_, G> {
             Query::LoosePhrase(loose) => (loose.field, stretches_of(loose), loose.slop),
             _ => unreachable!("no other query is a phrase"),
         };
-        field(self.index, id)?;
-        if self.is_nested(id) {
+        let lacks_positions = field(self.index, id)?.is_of_prefixes();
+        if self.is_nested(id) || lacks_positions {
             return self.check_or_defer(query, setting).await;
         }
         let ((some, all), weight) =

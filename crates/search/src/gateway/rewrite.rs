@@ -41,6 +41,7 @@ fn is_plain_itself(index: &Index, part: &Query) -> bool {
     match part {
         _ if super::scripts::is_scripted(part) => false,
         Query::Synonyms(..) | Query::Phrase(..) | Query::Script(_) => false,
+        Query::PhrasePrefix(_) | Query::Delegated(_) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),
@@ -189,6 +190,8 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Fuzzy(fuzzy) if !has_only_a_column(self.index, fuzzy.field) => self.respell(fuzzy).await?,
                 Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
+                Query::PhrasePrefix(phrase) => self.finish(phrase, setting).await?,
+                Query::Delegated(both) => self.rewrite(&both.run, setting).await?,
                 // The records of its own documents can answer these, so the terms of hidden ones need cost it no memory.
                 Query::Wildcard(_) if avoids_dictionary => query.clone(),
                 Query::TermRange(id, ..) if avoids_dictionary && lacks_a_column(self.index, *id) => {
@@ -334,7 +337,8 @@ impl<G: Groups> Searcher<'_, G> {
                 let ranges = prefixes.into_iter().map(|prefix| Query::beginning_with(id, prefix)).collect();
                 return Ok(if last.len() > max { Query::Best(ranges, 0.0) } else { Query::Synonyms(id, last.clone()) });
             } else if last.len() > max {
-                *last = self.all_completions(loose).await?;
+                let before = loose.places.iter().nth_back(1).map_or(&[][..], Vec::as_slice);
+                *last = self.all_completions(id, before, &prefixes).await?;
             }
         }
         if last.is_empty() {

@@ -47,6 +47,8 @@ pub async fn first_replaced(step: &Step, saved: &Definitions) -> Result<Option<S
 
 /// Whether a template has the definition that was saved. An earlier release saved neither its rules nor the filters of its aliases.
 pub fn is_saved_template(present: &Json, saved: &Json, has_saved_rules: bool) -> bool {
+    // A client's tree has a double where that of a backup has a numeral.
+    let saved = &epochal_dsl::numerals::write(saved).parse::<Json>().unwrap_or_else(|_| saved.clone());
     let mut without_filters = present.clone();
     for path in ["/aliases", "/template/aliases"] {
         for (_, alias) in without_filters.pointer_mut(path).and_then(Json::as_object_mut).into_iter().flatten() {

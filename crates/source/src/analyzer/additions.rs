@@ -3,7 +3,7 @@ use super::filters::Run;
 use super::pattern::Regex;
 use super::tokenizers::ADDED_WORD_COST;
 use super::{Sink, Source, Token, TokenType};
-use epochal_model::{Decompounding, Error};
+use epochal_model::{AnalysisRules, Decompounding, Error};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Looking for a few words or letters in a tree of them.
@@ -82,6 +82,9 @@ impl Run<'_> {
         })?;
         let mut added: VecDeque<Vec<Token>> = VecDeque::new();
         let (mut matched_until, mut keeps_own) = (0, true);
+        // In Lucene the gap before a word goes with it if it is replaced, and the one at the end follows all that is added.
+        let is_lucenes = self.rules >= AnalysisRules::V10;
+        let (mut next, mut closed) = (0, 0);
         for (place, (word, token)) in all.iter().enumerate() {
             if place >= matched_until {
                 keeps_own = true;
@@ -110,14 +113,21 @@ impl Run<'_> {
                     }
                 }
             }
+            let others = added.pop_front().unwrap_or_default();
+            let advance = (token.position + 1).saturating_sub(std::mem::replace(&mut next, token.position + 1));
+            if is_lucenes && !keeps_own {
+                closed += advance.saturating_sub(u32::from(!others.is_empty()));
+            }
+            let position = token.position.saturating_sub(closed);
             if keeps_own {
-                sink(token.with_word(word))?;
+                sink(Token { position, ..token.with_word(word) })?;
             }
-            for new in added.pop_front().into_iter().flatten() {
-                sink(Token { position: token.position, ..new })?;
-            }
+            others.into_iter().try_for_each(|new| sink(Token { position, ..new }))?;
         }
-        for (position, words) in (all.last().map_or(0, |(_, last)| last.position + 1)..).zip(added) {
+        if is_lucenes {
+            positions = positions.saturating_sub(closed) + added.len() as u32;
+        }
+        for (position, words) in (next.saturating_sub(closed)..).zip(added) {
             words.into_iter().try_for_each(|new| sink(Token { position, ..new }))?;
             positions = positions.max(position + 1);
         }

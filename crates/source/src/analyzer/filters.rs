@@ -12,7 +12,7 @@ use std::ops::Range;
 /// For each byte of a word, and one more for the word, at each filter.
 const FILTERED_BYTE_COST: usize = 2;
 /// A word that a filter keeps a copy of, with its place in a table that grows by doubling.
-const KEPT_WORD_COST: usize = 100;
+pub(super) const KEPT_WORD_COST: usize = 100;
 
 /// The analysis of one text.
 pub(super) struct Run<'a> {
@@ -35,9 +35,8 @@ impl Run<'_> {
         match last {
             WordFilter::Edit(edit) => self.edit(edit, false, source, sink),
             WordFilter::EditAndKeep(edit) => self.edit(edit, true, source, sink),
-            WordFilter::Synonyms(rules) => synonyms::as_graph(rules, &|sink| self.kept(source, sink), &mut |token| {
-                self.meter.charge(ADDED_WORD_COST).and_then(|()| sink(token))
-            }),
+            WordFilter::Synonyms(rules) => self.graph_of_synonyms(rules, source, sink),
+            WordFilter::OrderedSynonyms(rules) => self.graph_of_synonyms(rules, source, sink),
             WordFilter::FlatSynonyms(rules) => self.flat_synonyms(rules, &|sink| self.kept(source, sink), sink),
             WordFilter::Capture { patterns, keeps_word } => self.capture(patterns, *keeps_word, source, sink),
             WordFilter::Decompound(how) => self.decompound(how, source, sink),
@@ -56,6 +55,15 @@ impl Run<'_> {
             WordFilter::Delimit(options) => delimiter::delimit(options, self, source, sink),
             WordFilter::Unique { within_position } => self.unique(*within_position, source, sink),
         }
+    }
+
+    fn graph_of_synonyms<R>(&self, rules: &synonyms::Rules<R>, source: Source, sink: Sink) -> Result<u32, Error>
+    where
+        for<'r> &'r R: IntoIterator<Item = &'r Vec<String>>,
+    {
+        synonyms::as_graph(self.rules, rules, &|sink| self.kept(source, sink), &mut |token| {
+            self.meter.charge(ADDED_WORD_COST).and_then(|()| sink(token))
+        })
     }
 
     /// Charges for keeping each word.

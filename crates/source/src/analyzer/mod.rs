@@ -21,6 +21,7 @@ mod markets;
 mod normalize;
 mod pattern;
 mod porter;
+mod search_box;
 mod settings;
 mod shingles;
 mod snowball;
@@ -66,6 +67,10 @@ pub struct Analyzer<'a> {
     follows_readings: bool,
     /// Whether they leave out some of a position's readings if it has many, as they do in documents.
     bounds_readings: bool,
+    /// Whether they are Lucene's very shingles, as in an index from cluster version 10 on.
+    has_lucenes_shingles: bool,
+    /// Whether it gives their prefixes in their place. See [`Variety::Prefixes`].
+    makes_prefixes: bool,
     /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that,
     /// unless their shingles follow each reading.
     has_wide_synonyms: bool,
@@ -97,6 +102,8 @@ impl<'a> Analyzer<'a> {
         shingles: 0,
         follows_readings: false,
         bounds_readings: false,
+        has_lucenes_shingles: false,
+        makes_prefixes: false,
         has_wide_synonyms: false,
         leading_gaps: LeadingGaps::Joined,
         meets_synonyms: false,
@@ -125,30 +132,47 @@ impl<'a> Analyzer<'a> {
     #[inline]
     pub fn of_documents(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
         let named = Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default"));
-        Analyzer { bounds_readings: true, ..named.unwrap_or(Analyzer::STANDARD).for_field(field) }
+        let analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(schema, field);
+        Analyzer { bounds_readings: true, makes_prefixes: analyzer.shingles > 0 && field.is_of_prefixes(), ..analyzer }
     }
 
     /// The same, with the shingles that a multi-field of a `search_as_you_type` adds.
     #[inline]
-    fn for_field(self, field: &Field) -> Analyzer<'a> {
-        match field.variety() {
-            Some(Variety::Shingles(shingles)) => {
-                // These give a position so many words that the ways through them would be too many to index.
-                let is_dense =
-                    |filter: &WordFilter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_));
-                let is_new =
-                    field.has(&epochal_model::FieldOption::FollowsReadings) && !self.filters.iter().any(is_dense);
-                let leading_gaps = if is_new { LeadingGaps::InPlace } else { LeadingGaps::Joined };
-                Analyzer { shingles, follows_readings: is_new && !self.adds_no_words(), leading_gaps, ..self }
-            }
-            _ => self,
-        }
+    fn for_field(self, schema: &Schema, field: &Field) -> Analyzer<'a> {
+        let Some(Variety::Shingles(shingles) | Variety::Prefixes(shingles)) = field.variety() else { return self };
+        let is_of_version_10 = schema.analyzers.are_of_version_10.0;
+        let is_new = (is_of_version_10 || field.has(&epochal_model::FieldOption::FollowsReadings)) && !self.is_dense();
+        let leading_gaps = if is_new { LeadingGaps::InPlace } else { LeadingGaps::Joined };
+        let follows_readings = is_new && !self.adds_no_words();
+        let has_lucenes_shingles = follows_readings && is_of_version_10;
+        Analyzer { shingles, follows_readings, has_lucenes_shingles, leading_gaps, ..self }
+    }
+
+    /// Whether it gives a position so many words that the ways through them would be too many to index.
+    fn is_dense(self) -> bool {
+        self.filters.iter().any(|filter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_)))
+    }
+
+    /// Whether it has a shingle for every run of words in a text, whichever of their synonyms are chosen,
+    /// unless a text has tens of thousands.
+    pub fn has_every_shingle(self) -> bool {
+        self.adds_no_words() || self.has_lucenes_shingles
+    }
+
+    /// Whether it is that of the documents in a field of [`Variety::Prefixes`].
+    pub(crate) fn makes_prefixes(self) -> bool {
+        self.makes_prefixes
+    }
+
+    /// The same without the shingles of a `search_as_you_type`.
+    pub fn of_single_words(self) -> Analyzer<'a> {
+        Analyzer { shingles: 0, follows_readings: false, has_lucenes_shingles: false, makes_prefixes: false, ..self }
     }
 
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
         let named = Analyzer::named(schema, Analyzer::name_for_searches(schema, field));
-        let mut analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(field);
+        let mut analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(schema, field);
         analyzer.meets_synonyms = Analyzer::of_documents(schema, field).has_synonyms();
         if analyzer.leading_gaps == LeadingGaps::Joined {
             analyzer.leading_gaps = LeadingGaps::PassedOver;
@@ -207,6 +231,14 @@ impl<'a> Analyzer<'a> {
         self.shingles == 0 && others.next().is_some_and(WordFilter::is_synonyms) && others.next().is_none()
     }
 
+    /// Whether a filter may drop words before one of synonyms that then closes their gaps.
+    fn has_gaps_before_synonyms(self) -> bool {
+        let drops = |it: &WordFilter| {
+            matches!(it, WordFilter::Edit(WordEdit::Stop(_) | WordEdit::Length(..) | WordEdit::KeepOnly(_)))
+        };
+        self.rules >= AnalysisRules::V10 && self.filters.iter().skip_while(|it| !drops(it)).any(WordFilter::is_synonyms)
+    }
+
     /// The words of a document's text. Their positions never fall, and several may share one.
     ///
     /// They end early only for a text that was too costly to index, which a field that was added later may meet.
@@ -236,13 +268,27 @@ impl<'a> Analyzer<'a> {
         if self.shingles == 0 {
             return run.through(self.filters, &words, sink);
         }
+        let source: Source = &|sink| run.through(self.filters, &words, sink);
+        if !self.makes_prefixes {
+            return self.join(&run, source, sink);
+        }
+        let padded: Source = &|sink| search_box::padded(self.shingles, source, sink);
+        self.join(&run, padded, &mut |shingle| search_box::prefixes(shingle, meter, sink))
+    }
+
+    /// Makes the shingles of a `search_as_you_type`.
+    fn join(self, run: &filters::Run, source: Source, sink: Sink) -> Result<u32, Error> {
+        if self.has_lucenes_shingles
+            && let Some(positions) = search_box::shingles(self.shingles, self.bounds_readings, run.meter, source, sink)?
+        {
+            return Ok(positions);
+        }
         if self.follows_readings {
-            let source: Source = &|sink| run.through(self.filters, &words, sink);
             return run.shingles_of_readings(self.shingles, self.bounds_readings, self.leading_gaps, source, sink);
         }
         let (size, separator, filler) = (self.shingles.into(), " ".into(), String::new());
         let shingles = Shingles { min: size, max: size, keeps_words: false, keeps_too_few: false, separator, filler };
-        run.shingles(&shingles, self.leading_gaps, &|sink| run.through(self.filters, &words, sink), sink)
+        run.shingles(&shingles, self.leading_gaps, source, sink)
     }
 
     /// The one word that a normalizer makes.
@@ -268,10 +314,7 @@ impl<'a> Analyzer<'a> {
         purpose: Purpose,
         meter: &CostMeter,
     ) -> Option<Vec<Stretch>> {
-        let synonyms = self.filters.iter().enumerate().find_map(|(place, filter)| match filter {
-            WordFilter::Synonyms(rules) => Some((place, rules)),
-            _ => None,
-        });
+        let synonyms = self.filters.iter().position(WordFilter::is_graph_of_synonyms);
         // Only bare words pass from the one part to the other below, without the mark that keeps a stemmer off them.
         let protects = |filter: &WordFilter| {
             matches!(
@@ -279,8 +322,11 @@ impl<'a> Analyzer<'a> {
                 WordFilter::Edit(WordEdit::Protect(_) | WordEdit::ProtectMatches(_) | WordEdit::OverrideStems(_))
             )
         };
-        let can_be_parted = |place: usize| self.has_plain_synonyms() && !self.filters[..place].iter().any(protects);
-        let Some((place, rules)) = synonyms.filter(|&(place, _)| can_be_parted(place)) else {
+        // Documents that have the synonyms too have lost the gaps before them.
+        let closes_gaps = self.meets_synonyms && self.has_gaps_before_synonyms();
+        let can_be_parted =
+            |place: usize| self.has_plain_synonyms() && !closes_gaps && !self.filters[..place].iter().any(protects);
+        let Some(place) = synonyms.filter(|&place| can_be_parted(place)) else {
             if !self.keeps_own_reading() {
                 return graph::without_remnants(
                     self.by_position(text, most, purpose, meter, |_| ())?,
@@ -296,7 +342,11 @@ impl<'a> Analyzer<'a> {
 
         let words =
             Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, purpose, meter, |_| ())?;
-        let mut replaced = synonyms::replace(rules, words);
+        let mut replaced = match &self.filters[place] {
+            WordFilter::Synonyms(rules) => synonyms::replace(self.rules, rules, words),
+            WordFilter::OrderedSynonyms(rules) => synonyms::replace(self.rules, rules, words),
+            _ => unreachable!("no other filter is a graph of synonyms"),
+        };
         let later =
             Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &self.filters[place + 1..], ..self };
         for slot in replaced.iter_mut().flatten().flat_map(|it| &mut it.words) {
@@ -329,8 +379,7 @@ impl<'a> Analyzer<'a> {
     ) -> Option<Vec<Stretch>> {
         // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
         let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
-        let is_graph = (has(|filter| matches!(filter, WordFilter::Delimit(_) | WordFilter::Synonyms(_)))
-            || self.has_synonyms())
+        let is_graph = (has(|filter| matches!(filter, WordFilter::Delimit(_))) || self.has_synonyms())
             && self.shingles == 0
             && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
         let gap = || vec![(None, 1)];

@@ -104,7 +104,7 @@ impl Analyzer<'_> {
     /// Whether readings of different lengths may share the positions of its shingles. A phrase of those then needs
     /// shingles that only the longest reading has.
     pub fn mixes_readings(self) -> bool {
-        self.shingles > 0 && self.filters.iter().any(|it| matches!(it, WordFilter::Synonyms(_)))
+        self.shingles > 0 && self.filters.iter().any(WordFilter::is_graph_of_synonyms)
     }
 
     /// A phrase that fits the shingles of any one way through a whole text. It is empty if no synonym has several words,

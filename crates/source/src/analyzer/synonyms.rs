@@ -2,10 +2,11 @@
 
 use super::graph::{Purpose, ends_in_a_word, has_words, prefer};
 use super::{Sink, Source, Token, TokenType};
-use epochal_model::{Error, Reading, Stretch};
+use epochal_model::{AnalysisRules, Error, Reading, Stretch};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) type Rules = BTreeMap<Vec<String>, BTreeSet<Vec<String>>>;
+/// The readings of some runs of words, as a list or a set.
+pub(super) type Rules<R> = BTreeMap<Vec<String>, R>;
 
 /// One way to read a part of a text.
 pub(super) struct Synonym {
@@ -15,21 +16,33 @@ pub(super) struct Synonym {
 }
 
 /// Each stretch must be a single word or a gap.
-pub(super) fn replace(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Vec<Synonym>> {
-    let mut replaced = Vec::new();
-    let mut rest = &stretches[..];
-    while !rest.is_empty() {
-        let rule = longest_rule(rules, rest.iter().map_while(|stretch| stretch[0][0].as_ref()));
-        replaced.push(match rule {
-            Some((from, to)) => {
-                Vec::from_iter(to.iter().map(|words| Synonym {
-                    words: words.iter().cloned().map(Some).collect(),
-                    is_original: words == from,
-                }))
-            }
-            None => vec![Synonym { words: rest[0][0].clone(), is_original: true }],
-        });
-        rest = &rest[rule.map_or(1, |(from, _)| from.len())..];
+///
+/// From the rules of version 10 on, a rule fits across gaps, as in Lucene. That also drops the gap before a synonym, so that
+/// a phrase misses its own text. Here only a gap at the start is dropped.
+pub(super) fn replace<R>(version: AnalysisRules, rules: &Rules<R>, stretches: Vec<Stretch>) -> Vec<Vec<Synonym>>
+where
+    for<'r> &'r R: IntoIterator<Item = &'r Vec<String>>,
+{
+    let is_lucenes = version >= AnalysisRules::V10;
+    let all = Vec::from_iter(stretches.into_iter().map(|mut stretch| stretch[0][0].take()));
+    let mut replaced = Vec::<Vec<Synonym>>::new();
+    let mut rest = &all[..];
+    while let Some(first) = rest.first() {
+        let run = || rest.iter().zip(1..).take_while(|(word, _)| word.is_some() || is_lucenes && first.is_some());
+        let Some((from, to)) = longest_rule(rules, run().filter_map(|(word, _)| word.as_ref())) else {
+            replaced.push(vec![Synonym { words: vec![first.clone()], is_original: true }]);
+            rest = &rest[1..];
+            continue;
+        };
+        let end = run().filter(|(word, _)| word.is_some()).nth(from.len() - 1).map_or(1, |(_, end)| end);
+        if is_lucenes && all[..all.len() - rest.len()].iter().all(Option::is_none) {
+            replaced.clear();
+        }
+        replaced.push(Vec::from_iter(to.into_iter().map(|words| Synonym {
+            words: if words == from { rest[..end].to_vec() } else { words.iter().cloned().map(Some).collect() },
+            is_original: words == from,
+        })));
+        rest = &rest[end..];
     }
     replaced
 }
@@ -93,28 +106,42 @@ pub(super) fn distinct(mut stretch: Stretch) -> Vec<Stretch> {
 
 /// The readings as Lucene's graph of tokens, for `_analyze`. All start at one position and end at one, and between those
 /// each has positions of its own.
-pub(super) fn as_graph(rules: &Rules, source: Source, sink: Sink) -> Result<u32, Error> {
+pub(super) fn as_graph<R>(version: AnalysisRules, rules: &Rules<R>, source: Source, sink: Sink) -> Result<u32, Error>
+where
+    for<'r> &'r R: IntoIterator<Item = &'r Vec<String>>,
+{
     let mut all: Vec<(String, Token)> = Vec::new();
     let positions = source(&mut |token| {
         all.push((token.word.to_owned(), token.with_word("")));
         Ok(())
     })?;
-    let mut shift = 0;
+    // Lucene lets a rule fit across gaps, and drops those and the one before it.
+    let is_lucenes = version >= AnalysisRules::V10;
+    let (mut shift, mut next) = (0, 0);
     let mut rest = &all[..];
     while let Some((word, first)) = rest.first() {
-        let start = first.position.saturating_add_signed(shift);
-        let adjacent = rest.iter().zip(first.position..).take_while(|((_, token), at)| token.position == *at);
-        let Some((from, to)) = longest_rule(rules, adjacent.map(|((word, _), _)| word)) else {
+        let mut start = first.position.saturating_add_signed(shift);
+        let mut at = first.position;
+        let adjacent = rest.iter().take_while(|(_, token)| {
+            let due = std::mem::replace(&mut at, token.position + 1);
+            token.position == due || is_lucenes && token.position > due
+        });
+        let Some((from, to)) = longest_rule(rules, adjacent.map(|(word, _)| word)) else {
             sink(Token { position: start, ..first.with_word(word) })?;
-            rest = &rest[1..];
+            (next, rest) = (start + 1, &rest[1..]);
             continue;
         };
+        if is_lucenes {
+            start = start.min(next);
+        }
         let (matched, later) = rest.split_at(from.len());
         let span = first.span.start..matched[from.len() - 1].1.span.end;
-        let end = start + 1 + to.iter().map(|words| words.len() as u32 - 1).sum::<u32>();
+        let end = start + 1 + to.into_iter().map(|words| words.len() as u32 - 1).sum::<u32>();
         let mut tokens = Vec::new();
         let mut last_used = start;
-        for words in to.iter().filter(|words| *words != from).chain(to.get(from)) {
+        // The earlier rules keep their readings in alphabetical order, and give the text's own last.
+        let comes_last = |words: &&Vec<String>| *words == from && !is_lucenes;
+        for words in to.into_iter().filter(|it| !comes_last(it)).chain(to.into_iter().filter(comes_last)) {
             for (number, word) in words.iter().enumerate() {
                 let position = if number == 0 { start } else { last_used };
                 let is_last = number + 1 == words.len();
@@ -128,8 +155,8 @@ pub(super) fn as_graph(rules: &Rules, source: Source, sink: Sink) -> Result<u32,
         }
         tokens.sort_by_key(|token| token.position);
         tokens.into_iter().try_for_each(&mut *sink)?;
-        shift += (end - start) as i32 - from.len() as i32;
-        rest = later;
+        shift = end as i32 - (matched[from.len() - 1].1.position + 1) as i32;
+        (next, rest) = (end, later);
     }
     Ok(positions.saturating_add_signed(shift))
 }

@@ -146,7 +146,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::None => false,
         // These have been rewritten.
         Query::Term(..) | Query::Synonyms(..) | Query::Blended(..) => false,
-        Query::Phrase(..) | Query::LoosePhrase(_) => false,
+        Query::Phrase(..) | Query::LoosePhrase(_) | Query::PhrasePrefix(_) | Query::Delegated(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
         Query::WithoutPositions | Query::Surveyed(_) | Query::Slots(..) => false,

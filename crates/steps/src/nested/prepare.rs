@@ -13,6 +13,7 @@ pub fn prepare(schema: &Schema, query: Query, is_scored: bool) -> Query {
         Query::Numbers(field, numbers) => Query::Numbers(field, sorted(numbers)),
         Query::Constant(inner) => Query::Constant(prepare(schema, *inner, false).into()),
         Query::Boost(inner, factor) => Query::Boost(prepare(schema, *inner, is_scored).into(), factor),
+        Query::Delegated(both) => prepare(schema, both.run, is_scored),
         Query::Best(options, others) => Query::Best(each(options, is_scored), others),
         Query::Bool(Bool { must, filter, should, must_not, minimum_should_match }) => Query::Bool(Bool {
             must: each(must, is_scored),

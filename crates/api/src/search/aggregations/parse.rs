@@ -140,6 +140,8 @@ impl Parser<'_> {
             )));
         }
         let pipelines = Pipelines::among(&inner, type_name)?;
+        let mut meta = meta;
+        meta.iter_mut().for_each(epochal_dsl::numerals::make_strings);
         let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
         let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
         let fork = branches::fork(schema, within, type_name, &kind, &inner);

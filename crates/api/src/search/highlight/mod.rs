@@ -219,6 +219,14 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
                 mark(span, &mut |word| places_of(phrase, word) != 0);
             }
         }
+        Query::PhrasePrefix(phrase) => {
+            let near = || words[stretch.start..].iter().take(2 * WORDS_AT_A_STRETCH).map(|it| &it.word);
+            let begun = |prefix: &String| BTreeSet::from_iter(near().filter(|word| word.starts_with(prefix)));
+            let completions = phrase.endings().map(|(_, prefix)| begun(prefix).into_iter().cloned().collect());
+            if let Some(stretches) = phrase.finished(completions) {
+                self::mark(&Query::Phrase(phrase.field, stretches), words, stretch, is_marked, meter)?;
+            }
+        }
         Query::Phrase(_, stretches) => {
             let mut has = |word: &String| stretches.iter().flatten().flatten().flatten().any(|other| other == word);
             let is_at =
@@ -277,6 +285,7 @@ fn cost_of(leaf: &Query) -> usize {
     match leaf {
         Query::Phrase(_, stretches) => 8 * stretches.len(),
         Query::LoosePhrase(loose) => 16 * loose.places.iter().map(Vec::len).sum::<usize>(),
+        Query::PhrasePrefix(phrase) => 16 * phrase.stretches.iter().map(Vec::len).sum::<usize>(),
         Query::Blended(words, _) => words.len(),
         Query::Fuzzy(_) | Query::Wildcard(_) => 32,
         Query::Terms(..) => 8,
@@ -297,6 +306,8 @@ fn find_leaves<'a>(query: &'a Query, out: &mut Vec<(FieldId, &'a Query)>) {
         Query::Wildcard(wildcard) => out.push((wildcard.field, query)),
         Query::LoosePhrase(loose) => out.push((loose.field, query)),
         Query::Blended(words, _) => out.extend(words.chunk_by(|a, b| a.0 == b.0).map(|alike| (alike[0].0, query))),
+        Query::PhrasePrefix(phrase) => out.push((phrase.field, query)),
+        Query::Delegated(both) => [&both.asked, &both.run].into_iter().for_each(|it| find_leaves(it, out)),
         Query::Constant(inner) | Query::Boost(inner, _) => find_leaves(inner, out),
         Query::Nested(nested) => find_leaves(&nested.query, out),
         Query::FunctionScore(scored) => find_leaves(&scored.query, out),

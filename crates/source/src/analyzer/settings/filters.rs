@@ -5,12 +5,14 @@ use super::tokenizers::grams;
 use super::{MAX_WORDS, Options, Reader};
 use crate::analyzer::pattern::anchored;
 
+use crate::analyzer::synonyms::Rules;
 use crate::analyzer::{Analyzer, snowball};
 use crate::excerpt;
 use crate::mapping::invalid;
 use crate::words::lower_case_into;
 use epochal_model::{
-    Decompounding, Delimiting, Error, PartClass, Pipeline, Shingles, Spelling, Stemmer, WordEdit, WordFilter, WordSet,
+    AnalysisRules, Decompounding, Delimiting, Error, PartClass, Pipeline, Shingles, Spelling, Stemmer, WordEdit,
+    WordFilter, WordSet,
 };
 use std::collections::BTreeMap;
 
@@ -227,7 +229,10 @@ impl Reader<'_> {
                 let mut runs = Vec::new();
                 for part in cut_unescaped(text, ",") {
                     let stretches = Analyzer::from(earlier).stretches(without_escapes(part).trim(), MAX_WORDS);
-                    match stretches.into_iter().flatten().flatten().flatten().collect::<Option<Vec<String>>>() {
+                    let mut words = Vec::from_iter(stretches.into_iter().flatten().flatten().flatten());
+                    // Lucene refuses a gap before or between the words, and never looks for one after them.
+                    while words.pop_if(|word| word.is_none() && self.rules >= AnalysisRules::V10).is_some() {}
+                    match words.into_iter().collect::<Option<Vec<String>>>() {
                         Some(words) if words.iter().any(|word| !word.is_empty()) => {
                             self.keep(&words).map(|()| runs.push(words))?
                         }
@@ -243,6 +248,10 @@ impl Reader<'_> {
                     .map(|all| (all.clone(), all.into_iter().take(if expands { usize::MAX } else { 1 }).collect()))?,
                 _ => return Err(bad("has more than one [=>]")),
             };
+            // In Lucene a list of one word is no rule, and so closes no gap.
+            if self.rules >= AnalysisRules::V10 && expands && from.len() == 1 && cut_unescaped(&rule, "=>").len() == 1 {
+                continue;
+            }
             for (number, from) in from.into_iter().enumerate().filter(|_| !to.is_empty()) {
                 self.keep(to.iter().flatten().filter(|_| number > 0))?;
                 rules.entry(from).or_default().extend(to.iter().cloned());
@@ -252,12 +261,23 @@ impl Reader<'_> {
             let mut seen = std::collections::BTreeSet::new();
             runs.retain(|run| seen.insert(run.clone()));
         }
-        Ok(if is_graph { as_graph(rules) } else { WordFilter::FlatSynonyms(rules) })
+        Ok(match is_graph {
+            true => as_graph(self.rules, rules, true),
+            false => WordFilter::FlatSynonyms(rules),
+        })
     }
 }
 
-pub(super) fn as_graph(rules: BTreeMap<Vec<String>, Vec<Vec<String>>>) -> WordFilter {
-    WordFilter::Synonyms(rules.into_iter().map(|(from, to)| (from, to.into_iter().collect())).collect())
+/// From version 10 the readings of each rule are in the order of their tokens, which decides what shingles they make. Lucene's
+/// graph has the text's own words last, and its older filter has them first.
+pub(super) fn as_graph(version: AnalysisRules, mut rules: Rules<Vec<Vec<String>>>, has_own_last: bool) -> WordFilter {
+    if version < AnalysisRules::V10 {
+        return WordFilter::Synonyms(rules.into_iter().map(|(from, to)| (from, to.into_iter().collect())).collect());
+    }
+    for (from, to) in &mut rules {
+        to.sort_by_key(|words| (words == from) == has_own_last);
+    }
+    WordFilter::OrderedSynonyms(rules)
 }
 
 /// Cuts a rule at each separator that no backslash escapes.

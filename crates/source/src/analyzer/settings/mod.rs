@@ -111,7 +111,7 @@ fn parse(settings: &Json, rules: AnalysisRules, foldable_chars: usize) -> Result
         let earlier = reader.with_tokenizer(Tokenizer::Keyword);
         obstacles.note(reader.filter(&name.as_str().into(), &earlier))?;
     }
-    let mut analyzers = Analyzers { definition, ..Analyzers::default() };
+    let mut analyzers = Analyzers { definition, ..Analyzers::under(rules) };
     for (name, options) in section("analyzer")? {
         let pipeline = as_object(options, name).and_then(|options| reader.analyzer(&Options::new(name, options)));
         analyzers.by_name.entry(name.clone()).or_default().analyzer = obstacles.note(pipeline)?;
@@ -192,12 +192,13 @@ impl Reader<'_> {
         let mut pipeline = self.tokenizer(tokenizer)?;
         self.add_filters(&mut pipeline, options)?;
         // Synonyms of single words are a graph too, and in that form they say more to a search.
-        if Analyzer::from(&pipeline).has_plain_synonyms() {
+        let analyzer = Analyzer::from(&pipeline);
+        if analyzer.has_plain_synonyms() && !analyzer.has_gaps_before_synonyms() {
             for filter in &mut pipeline.filters {
                 if let WordFilter::FlatSynonyms(rules) = filter
                     && rules.keys().chain(rules.values().flatten()).all(|run| run.len() == 1)
                 {
-                    *filter = filters::as_graph(std::mem::take(rules));
+                    *filter = filters::as_graph(self.rules, std::mem::take(rules), false);
                 }
             }
         }
