@@ -36,7 +36,7 @@ One case is left as it is. Two members hold a renewal while there is no leader. 
 
 | Where | What it decided | Verdict |
 | --- | --- | --- |
-| `Holders::claim` | The order of tenures | **Removed** |
+| `Holders::claim` | The order of tenures | **Removed.** Until version 10 it still lifts a claim above those that version 9 never saved. |
 | `coordinator/server/time_of_day.rs` | The `now` that was sealed with an epoch of version 7 | Gone with that version |
 | A pin's `opened`, a job's `started`, a script's `now` | They are a gateway's time, which the coordinator and the replicas only store. | They decide nothing here. |
 | `ReadClock` | A member tells a gateway its time, for the dates of backups. | It decides nothing here. |
@@ -46,4 +46,4 @@ One case is left as it is. Two members hold a renewal while there is no leader. 
 | Nonces, tickets, the cluster's id | They are random, and no time seeds them. | Sound |
 | `platform/tls` | Whether a certificate has expired | A clock that jumps past that date refuses new connections, as it must. It cannot cause a wrong answer. |
 
-`ReadClock` is now the only caller of `Host::wall_clock` in the four crates. The [simulation](../testing/replaced-machines.md) sets every node's clock at random, and excuses nothing for it.
+Apart from that floor, `ReadClock` is the only caller of `Host::wall_clock` in the four crates. The [simulation](../testing/replaced-machines.md) sets every node's clock at random, and excuses nothing for it.

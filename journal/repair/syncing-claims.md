@@ -1,6 +1,6 @@
 # A claim is synced before it is told
 
-> **In short.** A member writes its claim of a seat to a file of its own before anybody hears of it, and the wall clock is gone from the coordinator. Grants are synced too, unless the disk fails or hangs.
+> **In short.** A member writes its claim of a seat to a file of its own before anybody hears of it, and from cluster version 10 no wall clock counts. Grants are synced too, unless the disk fails or hangs.
 > This replaces the last design of [one-process-for-a-seat.md](one-process-for-a-seat.md).
 
 ## The problem
@@ -47,7 +47,17 @@ The file is made at a member's first claim. Btrfs and ZFS need room to overwrite
 ## Beside version 9
 
 No message has changed. A claim is above whatever number the seat had, be that a time or not, and version 9 does the same. It ignores the file. A member that goes back and returns takes in the lists of both the file and its ballot.
-The argument above is about one member's own claims, so each member that runs the new build is cured at once. One that runs version 9 still depends on its clock.
+
+The first landing took each upgraded member for cured at once, since the argument above is about one member's own claims. That was wrong, and an independent test showed it with all clocks right (`upgraded_member_splits_the_cluster.py`).
+The claims that version 9 had forgotten are that member's too. They are numbered by the clock, and the new build's first claim, one stride above the ballot's, was below them. So the upgrade itself could split a cluster. The model has no members of two builds.
+
+| The floor of a claim | Verdict |
+| --- | --- |
+| Always 2^60, which no clock reaches | A member that went back would find its seat's number ahead of its clock, and be as unsafe as with a stopped one. |
+| Always the wall clock | It is safe, but never gets above a claim that version 9 made with a fast clock. |
+| The wall clock at cluster version 9, and 2^60 from version 10 | Chosen. During an upgrade a member is at least as safe as it was, and afterwards no clock counts. |
+
+A directory that does not know its version yet, as at a founding, takes the clock too. It has made no earlier claim, so any number would do.
 
 ## What it costs
 

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use epochal_compat::ClusterVersion;
 use epochal_platform::{Dir, is_damage};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,8 @@ use crate::context::Context;
 use crate::disk::{DIR, TENURES_FILE, VERIFY_EVERY};
 use crate::tenure::{Holders, Tenures};
 use crate::tuning::{STALLED_DISK_TICKS, TICK};
+
+const BEYOND_ANY_CLOCK: u64 = 1 << 60;
 
 /// It is `None` until it has been read, since a save could otherwise overwrite a claim of the last process.
 pub type TenureFile = Arc<Mutex<Option<Opened>>>;
@@ -42,7 +45,7 @@ impl Context {
         loop {
             let before = self.holders();
             let mut claimed = before;
-            claimed.claim(self.config.me, nonce);
+            claimed.claim(self.config.me, nonce, self.above_unsaved_claims());
             turn = self.save(turn, claimed.known).await?;
             // If news has come meanwhile, the claim is made again on top of that.
             let publish = |now: &mut Holders| {
@@ -56,6 +59,13 @@ impl Context {
                 return Ok(());
             }
         }
+    }
+
+    /// A build of version 9 saves no claim, and numbers each by the wall clock's milliseconds. Ours must be above any that it has
+    /// forgotten. While a member can go back to that build, whose claims need the clock to be ahead, we go no further than the clock.
+    fn above_unsaved_claims(&self) -> u64 {
+        let can_go_back = self.rpc.cluster_version() < ClusterVersion::V10;
+        if can_go_back { self.host.wall_clock().as_millis() as u64 } else { BEYOND_ANY_CLOCK }
     }
 
     /// What this member can vouch for to a peer that recovers.

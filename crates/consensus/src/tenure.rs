@@ -77,9 +77,10 @@ impl Holders {
     /// Chooses a tenure, unless we have one. Without a `nonce` that is zero, which no peer takes once it knows of another.
     ///
     /// Nobody may hear of it before it is [synced](crate::claims). A list with a forgotten claim could pass for a later one, and hide a fork.
-    pub fn claim(&mut self, me: usize, nonce: Option<u32>) {
+    /// Its number is above `floor`.
+    pub fn claim(&mut self, me: usize, nonce: Option<u32>, floor: u64) {
         if self.own.is_none() {
-            let number = (self.known.0[me].number | (STRIDE - 1)).saturating_add(1);
+            let number = (self.known.0[me].number.max(floor) | (STRIDE - 1)).saturating_add(1);
             let tenure = nonce.map(|nonce| Tenure { number, nonce: nonce << 1 });
             self.known.0[me] = tenure.unwrap_or(self.known.0[me]);
             self.own = Some(tenure.unwrap_or_default()).filter(|&own| own == self.known.0[me]);
@@ -93,7 +94,7 @@ mod tests {
 
     fn claimant(seat: usize, nonce: u32, peer: &Holders) -> Holders {
         let mut holders = Holders { known: peer.known, own: None };
-        holders.claim(seat, Some(nonce));
+        holders.claim(seat, Some(nonce), 0);
         holders
     }
 
