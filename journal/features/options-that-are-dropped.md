@@ -60,3 +60,8 @@ A stored template or a backup that has them is still taken, or an upgrade would 
 | `Accept` of YAML or CBOR | The answer is JSON, and says so. |
 
 No value in those answers is wrong, and tools send the first two with every request, so a refusal would only stop them.
+
+## A mistake: the new refusals did not wait for the upgrade
+
+They held at once, as did the deletion by a list. So beside a gateway of 0.9, a keyed request could be applied by one build, and its retry get a 400 from the other, which promises that it was not applied
+([script](../../testing/reproducers/upgrades/keyed_retry_at_the_other_build_is_told_not_applied.py)). Now a keyed request passes those checks until version 10, and a deletion by a list is refused until then.

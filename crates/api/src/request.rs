@@ -3,6 +3,7 @@
 use crate::path::segments;
 use crate::warnings::Warnings;
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
@@ -53,6 +54,18 @@ pub fn meter_of(reader: &Reader) -> Meter<'_> {
     }
 }
 
+/// For a check that is new in cluster version 10. Until then it lets a keyed request pass, since an older gateway may have
+/// applied a copy of that, and a 400 would say that it was not applied.
+pub async fn check_from_version_10(
+    check: Result<()>,
+    gateway: &Gateway,
+    headers: &HeaderMap,
+    deadline: &Deadline,
+) -> Result<()> {
+    let may_be_retry = check.is_err() && headers.contains_key("idempotency-key");
+    if may_be_retry && !Box::pin(gateway.is_at(ClusterVersion::V10, deadline.left())).await? { Ok(()) } else { check }
+}
+
 /// What an endpoint is given.
 pub struct Request<'a> {
     /// The gateway that carries it through the cluster.
@@ -88,6 +101,11 @@ impl<'a> Request<'a> {
     /// The rules for an index or a template that is defined now.
     pub async fn analysis_rules(&self) -> Result<AnalysisRules> {
         Ok(self.gateway.analysis_rules(self.deadline.left()).await?)
+    }
+
+    /// See [`check_from_version_10`].
+    pub async fn check_from_version_10(&self, check: Result<()>) -> Result<()> {
+        check_from_version_10(check, self.gateway, self.headers, self.deadline).await
     }
 
     /// Whether `epochal restore` sent it.

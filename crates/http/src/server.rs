@@ -289,7 +289,13 @@ impl Server {
         }
         self.check_cluster(&head)?;
         let is_read = is_read(&head.method, work);
-        crate::conditions::check(&head.headers, is_read)?;
+        let conditions = crate::conditions::check(&head.headers, is_read);
+        // Older gateways refuse that one too.
+        if is_read || head.headers.contains_key(hyper::header::IF_MATCH) {
+            conditions?;
+        } else {
+            epochal_api::request::check_from_version_10(conditions, &self.gateway, &head.headers, deadline).await?;
+        }
         work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = params?;
         *pretty = params.flag("pretty")?.unwrap_or(false);

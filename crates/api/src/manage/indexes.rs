@@ -5,7 +5,7 @@ use super::{alias_definitions, idle_options, settings, templates};
 use crate::names::{self, Selection};
 use crate::reply::Reply;
 use crate::request::{Request, meter_of};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
@@ -54,7 +54,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
     if !draft.is_restored {
-        draft.check_as_new()?;
+        request.check_from_version_10(draft.check_as_new()).await?;
     }
     let rules = request.analysis_rules().await?;
     let Request { gateway, deadline, .. } = request;
@@ -131,7 +131,7 @@ async fn define_like(
     let like = super::backup::request_for(&original, std::iter::empty(), request.gateway.copies());
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
-    draft.check_as_new()?;
+    request.check_from_version_10(draft.check_as_new()).await?;
     like.settings.remove(settings::ANALYSIS_RULES);
     like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
@@ -161,7 +161,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let is_restoring = request.is_restoring();
     if !is_restoring {
-        idle_options::check(as_sent)?;
+        request.check_from_version_10(idle_options::check(as_sent)).await?;
     }
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
@@ -224,6 +224,10 @@ async fn delete_several(
     expression: &str,
     key: Option<IdempotencyKey>,
 ) -> Result<()> {
+    // An older gateway would refuse a retry, though this copy had been applied.
+    if !request.gateway.is_at(ClusterVersion::V10, request.deadline.left()).await? {
+        return Err(Failure::illegal("several indexes cannot be deleted at once until the upgrade is finished"));
+    }
     let choose = |reader: &Reader| {
         let indexes = selection.select_to_delete(reader, expression)?;
         if indexes.len() > AliasChange::MAX_AT_ONCE {

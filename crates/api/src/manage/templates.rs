@@ -72,7 +72,7 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
         }
         draft = as_it_was_taken(draft, request.gateway.copies(), rules);
     } else {
-        draft.check_as_new()?;
+        request.check_from_version_10(draft.check_as_new()).await?;
     }
     let Definition { sharding, mut schema, aliases, common_filters } =
         draft.finish(request.gateway.copies(), rules, request.warnings)?;
