@@ -14,7 +14,7 @@ from .jobs import LANE_CORES, WITH_OWN_NETWORK, Job, Outcome
 
 ROOT = Path(__file__).resolve().parents[2]
 FOLDER = ROOT / "testing/reproducers"
-SCRIPTS = {path.name: path for path in sorted(FOLDER.glob("*/*.py")) if os.access(path, os.X_OK) and not path.is_symlink()}
+SCRIPTS = {path.name: path for path in sorted(FOLDER.glob("*/*.py")) if path.resolve().parent.name != "shared"}
 LAST_RELEASE = "b6cd905b"
 RELEASES = re.compile(rf"2cfd397|de33e19|b2e1ba4|bb576157|{LAST_RELEASE}")
 # Seconds by the clock and of CPU, for a script that has not been timed yet.

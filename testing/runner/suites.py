@@ -49,6 +49,18 @@ def from_conda(program: str, package: str, tools: Path) -> str:
     return str(tools / program / "bin" / program)
 
 
+def promtool(tools: Path) -> str:
+    """Debian's package is only unpacked, since installing it would start a server."""
+    folder = tools / "prometheus"
+    if found := shutil.which("promtool") or shutil.which("promtool", path=folder / "usr/bin"):
+        return found
+    if not shutil.which("apt-get"):
+        sys.exit("Install `promtool`, which comes with Prometheus.")
+    folder.mkdir(parents=True, exist_ok=True)
+    subprocess.run("apt-get download -q prometheus && dpkg -x prometheus_*.deb . && rm prometheus_*.deb", shell=True, cwd=folder, check=True)
+    return str(folder / "usr/bin/promtool")
+
+
 def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> list[Job]:
     def script(path: str, *arguments: str) -> list[str]:
         return [sys.executable, "-B", str(ROOT / "testing" / path), program, *arguments]
