@@ -601,6 +601,7 @@ One file for each bug, as above.
 - [A gateway refused reads for a moment after an outage](v9-a-gateway-refuses-reads-just-after-an-outage.md)
 - [A gateway never heard where a member had moved](v10-a-gateway-never-heard-where-a-member-had-moved.md)
 - [A replaced machine led without any reports](v10-a-replaced-machine-led-without-reports.md)
+- [A paused handshake was taken for a slow network](v10-a-paused-handshake-was-taken-for-a-slow-network.md)
 - [The simulation forgot a second order to remove a node](v10-the-simulation-forgot-a-second-order.md)
 - [A clock that goes back can hide a fork of tenures](v9-a-clock-that-goes-back-hides-a-fork.md)
 - [What tenures and moving back broke](v9-what-tenures-broke.md)

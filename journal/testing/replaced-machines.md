@@ -26,3 +26,13 @@ The logs of 30 seeds showed why the first try failed. Beside other faults, the s
 Seeds 13 and 14 were traced. Both have the very history of the script on real processes, and end with two leaders that seal the same epoch.
 
 `testing/sim/planted/claims-by-the-clock.patch` puts the old behaviour back.
+It was found after 72 seeds.
+
+## On the cured code
+
+| Seeds | Failures |
+| --- | --- |
+| 6,000,001,000 to 6,000,002,999 | One: [a replaced machine led without reports](../bugs/v10-a-replaced-machine-led-without-reports.md) |
+| 6,000,003,000 to 6,000,004,999, with that mended | One: [a paused handshake](../bugs/v10-a-paused-handshake-was-taken-for-a-slow-network.md) |
+
+Neither lost a write or gave a wrong answer. A seed takes about 2.7 s of CPU with `--profile perf`.

@@ -296,3 +296,19 @@ fn a_member_whose_disk_hangs_does_not_serve() {
         }
     });
 }
+
+/// What it then reads is from before the peer had met either new process.
+#[test]
+fn a_member_that_was_frozen_in_a_handshake_does_not_wait_as_long_again() {
+    play(async |Simulation { cluster, .. }| {
+        let [sleeper, restarted, peer] = MEMBERS;
+        let silent = cluster.impose(&[peer], &[Frozen]);
+        [sleeper, restarted].into_iter().for_each(|member| cluster.strike(member).kill());
+        sleep(10 * SECOND).await;
+        let asleep = cluster.impose(&[sleeper], &[Frozen]);
+        cluster.lift(silent);
+        sleep(60 * SECOND).await;
+        cluster.lift(asleep);
+        cluster.await_serving().await;
+    });
+}

@@ -248,7 +248,9 @@ impl Link {
         let began = Instant::now();
         let (stream, met) = self.meet(rpc).await?;
         rpc.0.identity.write().check(&self.peer, &met).map_err(|why| io::Error::new(WRONG_PEER, why))?;
-        rpc.check_affiliation(self.peer.address(), &met, began.elapsed()).await?;
+        // One that has outlasted its timeouts says that this process was paused, and nothing of the network.
+        let handshake = Some(began.elapsed()).filter(|&took| took <= CONNECT_TIMEOUT + HELLO_TIMEOUT);
+        rpc.check_affiliation(self.peer.address(), &met, handshake.unwrap_or_default()).await?;
         Ok(stream)
     }
 
