@@ -12,7 +12,7 @@ Each cure was attacked on real processes as it landed, by other routes than its 
 | The cure of the split brain made a new one, with all clocks right. | It took the clock out of a claim's number, but 0.9 forgets claims that have the clock in them. | `upgraded_member_splits_the_cluster.py` |
 | A keyed retry got a 400 from the other build. | New requests and new refusals did not wait for version 10. | `keyed_retry_at_the_other_build_is_told_not_applied.py` |
 
-Three more were passed on before their cures landed, which then covered them. A clock that went back made an earlier time restore a later state. A lookup of terms, `more_like_this` and a script's sort or error
+All five were cured, and their scripts hold on `238fd404`. Three more were passed on before their cures landed, which then covered them. A clock that went back made an earlier time restore a later state. A lookup of terms, `more_like_this` and a script's sort or error
 showed excluded fields. And a synonym that begins with a stop word lost its gap.
 
 ## What held
@@ -28,7 +28,9 @@ showed excluded fields. And a synonym that begins with a stop word lost its gap.
 | Analysis | 7,000 random searches with stop words and synonyms. The two that missed a hit of OpenSearch's have `stop` after synonyms of several words, which is a listed difference. |
 | Import | 43 awkward files, and 280 random ones in seven dialects. Three were misread: `mysql-batch` drops a carriage return at the end of a row, twice, and a cell of `""` in an export whose dialect was not named passes for empty. |
 
-Not attacked: S3, `epochal found` and the chart, failing or hung disks at members, regrouping beside these cures, and the applier that reindexing and restores now share.
+`epochal found` founded nothing beside a seed that had data, or was down.
+
+Not attacked: S3, the chart, failing or hung disks at members, and regrouping beside these cures. The applier that reindexing and restores now share met only the existing scripts.
 
 ## The runs that failed
 
@@ -40,5 +42,5 @@ otherwise takes 0.2 s, and the machine's load reached 400. The same two mishaps 
 ## One command for all slow tests
 
 `testing/all` gives each checker eight cores of its own, and packs the reproducers into lanes of four by their recorded CPU time. Running eight at once on four cores, whatever they cost, had failed
-five scripts that judge by the clock or have a timeout, so those subjects get twice their mean use. The CPU time of nodes that leave their parent is counted by running each script in a namespace of processes.
+five scripts of fixed bugs that judge by the clock or have a timeout, so those subjects get twice their mean use. The CPU time of nodes that leave their parent is counted by running each script in a namespace of processes.
 A replay of the recorded times predicts 16 minutes on 32 cores, without one script that waits for 32.
