@@ -125,10 +125,12 @@ async fn columns_that_few_rows_have_are_paid_for_in_all() {
     let names = || (0..1000).map(|n| format!("f{n}"));
     let mut partition =
         Partition::new(Map::from_iter(names().map(|name| (name, json!({"type": "long"})))).into()).await;
-    let wide = put("wide", &Map::from_iter(names().map(|name| (name, json!(1)))).into());
-    let empty = Vec::from_iter((0..60_000).map(|n| put(&n.to_string(), &json!({}))));
-    let Applied { outcomes, bytes, .. } = partition.apply(&[empty, vec![wide]]);
-    assert!(outcomes[1] == [REFUSED] && bytes < 8 << 20, "{bytes}");
+    let wide = || put("a", &Map::from_iter(names().map(|name| (name, json!(1)))).into());
+    // Each chunk has columns of its own, and the writes of one document are in one chunk.
+    let empty = Vec::from_iter((0..60_000).map(|_| put("a", &json!({}))));
+    let Applied { outcomes, bytes, .. } = partition.apply(&[empty, vec![wide()]]);
+    assert!(outcomes[0].iter().all(Result::is_ok) && outcomes[1] == [REFUSED] && bytes < 8 << 20, "{bytes}");
+    assert_eq!(partition.apply(&[vec![wide()]]).outcomes, [[Ok(60_001)]]);
 }
 
 #[tokio::test]
