@@ -280,11 +280,11 @@ impl Gateway {
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
         account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
-        let mut trial = None;
+        let mut turn = None;
         if targets.estimate.is_amplified() && which_try.is_first() {
             // Those that wait here are no sign of an overload.
             drop(ticket);
-            trial = Some(
+            turn = Some(
                 queue.enter(Line::Amplified, size.bytes, deadline.saturating_duration_since(Instant::now())).await?,
             );
             ticket = self.0.admission.enter(Work::Write)?;
@@ -309,7 +309,7 @@ impl Gateway {
             size,
             account,
         };
-        let goes_alone = window.is_some() || trial.is_some() || mirrors;
+        let goes_alone = window.is_some() || turn.is_some() || mirrors;
         if let Some(lane) = request.lane().filter(|_| !goes_alone) {
             teams::join(&self.0, lane, request);
         } else if goes_alone || request.targets.growth.is_some() {
@@ -317,7 +317,7 @@ impl Gateway {
             let work = request.size.bytes / 2;
             let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));
             let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
-            self.0.host.spawn(batch.map(|()| drop((window, trial)))).detach();
+            self.0.host.spawn(batch.map(|()| drop((window, turn)))).detach();
         } else {
             queue.requests.lock().push_back(request);
             queue.arrived.notify_one();
@@ -420,25 +420,25 @@ impl Queue {
 pub(crate) async fn form_batches(gateway: Arc<Shared>) {
     let queue = &gateway.queue;
     let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));
-    let mut trial = None;
+    let mut turn = None;
     loop {
         while let Some(requests) = queue.take(true) {
             gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
         }
-        if let Some(requests) = trial.as_ref().and_then(|_| queue.take(false)) {
-            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, trial.take())).detach();
+        if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
+            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, turn.take())).detach();
         }
         tokio::select! {
             biased;
-            granted = next_turn(&gateway, &turns), if trial.is_none() => trial = granted,
+            granted = next_turn(&gateway, &turns), if turn.is_none() => turn = granted,
             () = queue.arrived.notified() => {}
         }
     }
 }
 
-async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, trial: Option<OwnedSemaphorePermit>) {
+async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
     let (queue, clients) = (&gateway.queue, requests.len());
-    BatchTask::run(gateway.clone(), requests, trial).await;
+    BatchTask::run(gateway.clone(), requests, turn).await;
     let waiting = queue.requests.lock().len();
     queue.timing.end_round(round, waiting + clients);
     if gateway.coordinator.is_hasty() {
@@ -447,7 +447,7 @@ async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, tri
 }
 
 async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
-    let trial = turns.clone().acquire_owned().await.ok();
+    let turn = turns.clone().acquire_owned().await.ok();
     let waiting = gateway.queue.requests.lock().len();
     let departure = match gateway.coordinator.is_hasty() {
         true => gateway.queue.timing.departure_in_haste(waiting),
@@ -456,7 +456,7 @@ async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSema
     if let Some(departure) = departure.filter(|&departure| departure > Instant::now()) {
         sleep_until(departure).await;
     }
-    trial
+    turn
 }
 
 fn had_no_room(outcome: &WriteOutcome) -> bool {

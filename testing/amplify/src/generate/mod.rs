@@ -1,6 +1,6 @@
 //! Makes up cases. Each is a function of the seed and its number alone, and has indexes of its own.
 //!
-//! Every request is well formed and within the limits of `docs/api.md`, or nearly so. What is drawn at random is how
+//! Every request is well formed and within the limits of `docs/limits.md`, or nearly so. What is drawn at random is how
 //! large each of its parts is, since the cost that limits miss is a product: of an item's repeats and the size of the
 //! document that it names, say, or of a pattern's stars and a document's keys.
 
@@ -259,10 +259,15 @@ mod tests {
     fn every_endpoint_query_aggregation_and_key_of_a_search_in_the_manual_is_sent() {
         // These take no input that could make them costly, or need API keys or the token of a restore, or change the nodes.
         let left_out = "live ready console gateway keys upgrade finish evacuation policy fill";
-        let manual = include_str!("../../../../docs/api.md");
+        let pages = [
+            (include_str!("../../../../docs/api.md"), "## Endpoints"),
+            (include_str!("../../../../docs/api/search.md"), "## The body"),
+            (include_str!("../../../../docs/api/queries.md"), "# Queries"),
+            (include_str!("../../../../docs/api/aggregations.md"), "# Aggregations"),
+        ];
         let mut missing = std::collections::BTreeSet::new();
-        for heading in ["## Endpoints", "## Searches", "### Queries", "### Aggregations"] {
-            let lines = manual.lines().skip_while(|line| *line != heading).skip_while(|line| !line.starts_with('|'));
+        for (page, heading) in pages {
+            let lines = page.lines().skip_while(|line| *line != heading).skip_while(|line| !line.starts_with('|'));
             let cells = lines.map_while(|line| line.split('|').nth(1));
             let names = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
             let words = names.flat_map(|name| name.split([' ', '/', '[', ']', '?', '=']));
