@@ -12,7 +12,7 @@ use crate::context::{Context, Standing};
 use crate::image::Image;
 use crate::machine::{ProposeError, StateMachine};
 use crate::tenure::Holders;
-use crate::tuning::KNOCK_PATIENCE;
+use crate::tuning::KNOCK_TIMEOUT;
 use crate::wire::{Envelope, Fence, Knock, Report, Survey};
 
 pub type Proposer<S> = oneshot::Sender<Result<<S as StateMachine>::Output, ProposeError>>;
@@ -66,7 +66,7 @@ impl<S: StateMachine> Inbox<S> {
         });
         rpc.serve_with(context, async |context, Knock { from }| {
             let call = context.rpc.call(context.config.peers.get(from)?, &Survey::BRIEF);
-            Some(matches!(timeout(KNOCK_PATIENCE, call).await, Ok(Ok(Some(report))) if report.takes_part.0))
+            Some(matches!(timeout(KNOCK_TIMEOUT, call).await, Ok(Ok(Some(report))) if report.takes_part.0))
         });
         // An empty disk learns its cluster from the log. Tickets and the fence's address keep other clusters out of that.
         rpc.serve_before_joining::<Envelope>();

@@ -25,7 +25,7 @@ use crate::machine::{ProposeError, StateMachine};
 use crate::seating::{Contact, Seating};
 use crate::tenure::Tenure;
 use crate::tuning::{
-    CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_BYTES, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS,
+    CANDIDATE_TIMEOUT, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_BYTES, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS,
     STALLED_DISK_TICKS, TICK,
 };
 use crate::wire::{Envelope, peer_of, raft_id};
@@ -76,7 +76,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             id: raft_id(context.config.me),
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: LEASE_TICKS,
-            max_election_tick: CANDIDATE_PATIENCE * (ELECTION_TICKS + replicas * STAGGER_TICKS),
+            max_election_tick: CANDIDATE_TIMEOUT * (ELECTION_TICKS + replicas * STAGGER_TICKS),
             max_size_per_msg: MAX_APPEND_BYTES,
             check_quorum: true,
             pre_vote: true,
@@ -291,7 +291,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         let me = self.context.config.me;
         let place_in_line = (me + replicas - self.last_leader - 1) % replicas;
         let ticks = ELECTION_TICKS + place_in_line * STAGGER_TICKS + (self.context.host.random() % 2) as usize;
-        if self.node.raft.state == StateRole::Candidate { ticks * CANDIDATE_PATIENCE } else { ticks }
+        if self.node.raft.state == StateRole::Candidate { ticks * CANDIDATE_TIMEOUT } else { ticks }
     }
 
     /// Carries out all that the library has decided.

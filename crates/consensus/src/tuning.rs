@@ -15,7 +15,7 @@ pub const ELECTION_TICKS: usize = LEASE_TICKS + 2;
 /// ...and each of the others this much later than the one before, so that votes are rarely split.
 pub const STAGGER_TICKS: usize = 3;
 /// A candidate waits this many times longer, as the vote that it needs must first be synced.
-pub const CANDIDATE_PATIENCE: usize = 3;
+pub const CANDIDATE_TIMEOUT: usize = 3;
 /// Followers greet each other this often.
 pub const GREETING_TICKS: u64 = 10;
 /// A peer is unfit to lead once it takes this long to answer...
@@ -31,7 +31,7 @@ pub const STALLED_DISK_TICKS: u64 = 160;
 pub const VACATE_AFTER: Duration = Duration::from_secs(30);
 /// A process that takes longer to answer may lose its seat to another machine with its address. A member that returns from a
 /// power cut waits this long.
-pub const KNOCK_PATIENCE: Duration = Duration::from_millis(250);
+pub const KNOCK_TIMEOUT: Duration = Duration::from_millis(250);
 /// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
 pub const KEPT_ENTRIES: usize = 256;
 /// Fewer if they are large, or they would be a second copy of what the snapshot has.

@@ -18,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 /// What a gateway is given for one attempt at a page or a batch.
 const LONG_TIMEOUT: Duration = Duration::from_secs(15);
 /// Within the life of a backup's pin, and well within that of an idempotency key.
-const PATIENCE: Duration = Duration::from_secs(4 * 60);
+const MAX_WAIT: Duration = Duration::from_secs(4 * 60);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
@@ -50,7 +50,7 @@ impl Target {
     /// Fails at once if no gateway answers, since a wrong address is not worth waiting out. A long job then keeps to the
     /// cluster that answered first, whoever has the other addresses, or comes to have this one.
     pub fn connect(&self) -> Result<Gateways> {
-        self.connect_within(PATIENCE)
+        self.connect_within(MAX_WAIT)
     }
 
     /// Likewise for an order, which chooses among them by itself.
@@ -59,7 +59,7 @@ impl Target {
     }
 
     /// Waits so long for one of the gateways that answer to join its cluster.
-    fn connect_within(&self, patience: Duration) -> Result<Gateways> {
+    fn connect_within(&self, max_wait: Duration) -> Result<Gateways> {
         let clients = self.clients()?;
         let began = Instant::now();
         loop {
@@ -78,7 +78,7 @@ impl Target {
                 }
             }
             let url = newcomer.ok_or(failure)?;
-            ensure!(began.elapsed() < patience, "{url} has no majority of a coordinator in reach");
+            ensure!(began.elapsed() < max_wait, "{url} has no majority of a coordinator in reach");
             std::thread::sleep(5 * FIRST_PAUSE);
         }
     }
@@ -313,7 +313,7 @@ impl Backoff {
         // The time is looked at last: this process may have been stopped for longer than a key is remembered.
         std::thread::sleep(self.pauses.pause().mul_f64(0.5 + fastrand::f64()));
         match self.began.elapsed() {
-            waited if waited > PATIENCE => Err(error.context(format!("giving up after {} s", waited.as_secs()))),
+            waited if waited > MAX_WAIT => Err(error.context(format!("giving up after {} s", waited.as_secs()))),
             _ => Ok(()),
         }
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 const POLL: Duration = Duration::from_millis(250);
 const SHOW_EVERY: Duration = Duration::from_secs(1);
 /// For how long no gateway may answer.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -153,7 +153,7 @@ fn give(gateway: &Client, method: &str, path: &str) -> Result<Taken> {
         let condition = roster_version.map(|version| format!("{joint}if_roster_version={version}"));
         let taken = gateway.send(method, &format!("{path}{}", condition.unwrap_or_default()), "");
         let is_outdated = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refused { status: 409, .. }));
-        if !taken.as_ref().is_err_and(is_outdated) || began.elapsed() > PATIENCE {
+        if !taken.as_ref().is_err_and(is_outdated) || began.elapsed() > TIMEOUT {
             return taken;
         }
         // A gateway that is behind would name the same roster again.
@@ -171,7 +171,7 @@ fn show_progress(gateways: &[Client], awaited: impl Fn(&Status) -> Result<Vec<St
         std::thread::sleep(POLL);
         let status = match Status::from_any(gateways) {
             Ok(status) => status,
-            Err(error) if answered.elapsed() > PATIENCE || is_distrust(&error) => return Err(error),
+            Err(error) if answered.elapsed() > TIMEOUT || is_distrust(&error) => return Err(error),
             Err(_) => continue,
         };
         answered = Instant::now();

@@ -7,7 +7,7 @@
 //! With a key, the coordinator keeps a bookmark of the last step, and each batch has a key of its own. Whoever resumes the
 //! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone.
 
-use crate::step::{News, PATIENCE};
+use crate::step::{News, TIMEOUT};
 use crate::{Job, Stage, Step};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{
@@ -148,8 +148,8 @@ impl<J: Job> Run<J> {
             if failure.is_key_reused() {
                 return self.give_up_step(&standing);
             }
-            // A bookmark renews the patience, even one that has made no progress.
-            let is_stuck = !J::REPLAYS && self.step.stuck_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
+            // A bookmark renews the time for retries, even one that has made no progress.
+            let is_stuck = !J::REPLAYS && self.step.stuck_since.get_or_insert_with(Instant::now).elapsed() > TIMEOUT;
             let waited =
                 if self.step.key.is_some() && !is_stuck { self.step.wait_out(failure).await } else { Err(failure) };
             match waited {
@@ -180,7 +180,7 @@ impl<J: Job> Run<J> {
         let reason = "another copy of this request wrote a batch that this gateway cannot repeat";
         let failure = Failure::from(ErrorKind::OutcomeUnknown.because(reason));
         let idle = Duration::from_millis(self.step.took_ms().saturating_sub(J::made_at_ms(standing)));
-        if !(self.step.is_cancelled() || self.step.is_on_record() && idle > PATIENCE) {
+        if !(self.step.is_cancelled() || self.step.is_on_record() && idle > TIMEOUT) {
             return Err(failure);
         }
         let (stage, progress) = (self.job.fail(&self.step, standing, failure), Some(self.progress(standing)));
@@ -218,7 +218,7 @@ impl<J: Job> Run<J> {
                 self.step.note_effect();
             }
             let Some(job) = state.job.as_ref().filter(|job| job.answer.is_none()) else { return Ok(stage) };
-            self.step.be_patient();
+            self.step.keep_retrying();
             if job.run != Some(self.id) {
                 self.heartbeat = None;
                 if !self.is_awaited || self.step.news.receiver_count() == 0 {

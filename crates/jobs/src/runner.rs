@@ -2,7 +2,7 @@
 
 use crate::live::LiveReindex;
 use crate::run::{LOOK_FOR_REPLICAS, Run};
-use crate::step::{PATIENCE, Sent};
+use crate::step::{Sent, TIMEOUT};
 use crate::{Job, Step, by_query, tasks};
 use epochal_api::reply::Reply;
 use epochal_api::request::{Deadline, Request};
@@ -55,7 +55,7 @@ impl Jobs {
     /// Unless the request says, it `waits` or not. The job goes on if this is dropped.
     pub async fn run<J: Job>(&self, context: &J::Context, mut request: Request<'_>, waits: bool) -> Result<Reply> {
         // It does the work of many requests, so it has longer than the others unless the client says.
-        request.deadline.set(PATIENCE);
+        request.deadline.set(TIMEOUT);
         let waits = request.params.flag("wait_for_completion")?.unwrap_or(waits);
         let rate = tasks::take_rate(&mut request.params)?.flatten();
         let (method, path) = (request.line.0.to_string(), request.line.1.path().into());
@@ -79,12 +79,12 @@ impl Jobs {
         let (tell, mut told) = oneshot::channel();
         gateway.host().spawn(run.begin().map(|answer| drop(tell.send(answer)))).detach();
 
-        // Until it is patient, the run itself ends by the deadline, and can say whether it has had an effect.
+        // Until it retries, the run itself ends by the deadline, and can say whether it has had an effect.
         let detached = async {
             if waits {
                 sleep(deadline.left()).await;
             }
-            news.wait_for(|news| news.job.is_some() || waits && news.is_patient).await.is_ok()
+            news.wait_for(|news| news.job.is_some() || waits && news.is_retrying).await.is_ok()
         };
         let answer = tokio::select! {
             biased;
@@ -133,7 +133,7 @@ impl Jobs {
 async fn resume<J: Job>(context: Arc<J::Context>, gateway: Gateway, info: JobInfo) -> Result<()> {
     let Some((request, key)) = gateway.request_of_job(info.id, JOB_LEASE).await? else { return Ok(()) };
     let (account, deadline) = (gateway.pool().open(), Deadline::at(info.started));
-    deadline.set(PATIENCE);
+    deadline.set(TIMEOUT);
     account.charge(request.body.len())?;
     let sender = (key.owner.0.unwrap_or_default(), key.application.0);
     let sent = Sent::new(gateway.clone(), request, sender, account, deadline)?;

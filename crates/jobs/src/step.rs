@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// A job gives up once it has made no progress for so long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10 * 60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(10 * 60);
 const BACKOFF: Backoff = Backoff(Duration::from_millis(50), Duration::from_secs(2));
 /// However low its rate, a step waits no longer, as in OpenSearch.
 const LONGEST_WAIT: Duration = Duration::from_secs(60 * 60);
@@ -80,7 +80,7 @@ impl Sent {
 #[derive(Clone, Default)]
 pub(crate) struct News {
     /// Whether it waits out failures, and so no longer ends with its client's `timeout`.
-    pub is_patient: bool,
+    pub is_retrying: bool,
     pub job: Option<JobInfo>,
     /// That of its last bookmark, if it is on record.
     pub step: u64,
@@ -215,10 +215,10 @@ impl Step {
         self.own_pin = Some(pin);
     }
 
-    /// Takes note that something may have been written. From then on the job waits out failures, and its patience is new.
+    /// Takes note that something may have been written. From then on the job waits out failures, and its time for retries is new.
     pub fn note_effect(&mut self) {
         self.has_effect = true;
-        self.be_patient();
+        self.keep_retrying();
     }
 
     /// Waits for something that this gateway lacks. Meanwhile another that [is fit](crate::Job::is_fit) may take the job over.
@@ -226,7 +226,7 @@ impl Step {
         self.news.send_modify(|news| news.lets_go = true);
         let outcome = wait.await;
         self.news.send_modify(|news| news.lets_go = false);
-        self.be_patient();
+        self.keep_retrying();
         outcome
     }
 
@@ -290,7 +290,7 @@ impl Step {
     }
 
     pub(crate) async fn pause_after(&mut self, failure: Failure) -> Result<()> {
-        if !self.is_patient() || self.time_left() <= self.backoff.0 {
+        if !self.is_retrying() || self.time_left() <= self.backoff.0 {
             return Err(failure);
         }
         tracing::debug!("a job will try again: {}", failure.reason);
@@ -298,15 +298,15 @@ impl Step {
         Ok(())
     }
 
-    pub(crate) fn is_patient(&self) -> bool {
-        self.news.borrow().is_patient
+    pub(crate) fn is_retrying(&self) -> bool {
+        self.news.borrow().is_retrying
     }
 
-    pub(crate) fn be_patient(&mut self) {
+    pub(crate) fn keep_retrying(&mut self) {
         self.sent.deadline = Deadline::at(self.sent.deadline.now);
-        self.sent.deadline.set(PATIENCE);
+        self.sent.deadline.set(TIMEOUT);
         self.backoff = BACKOFF;
-        self.news.send_if_modified(|news| !std::mem::replace(&mut news.is_patient, true));
+        self.news.send_if_modified(|news| !std::mem::replace(&mut news.is_retrying, true));
     }
 
     /// Whether the present step may handle documents that count against the rate.
@@ -323,12 +323,12 @@ impl Step {
             let _ = timeout_at(self.next_turn().min(end), news.changed()).await;
             self.throttled += began.elapsed();
         }
-        if self.is_patient() {
-            self.be_patient();
+        if self.is_retrying() {
+            self.keep_retrying();
             while let Some(Err(overloaded)) = work.map(|work| self.gateway().admit(work))
                 && self.wait_out(overloaded.into()).await.is_ok()
             {}
-            self.be_patient();
+            self.keep_retrying();
         }
         self.is_within_rate = Instant::now() >= self.next_turn() || self.is_cancelled();
         if self.is_within_rate {

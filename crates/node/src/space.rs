@@ -23,7 +23,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// After its disk has failed, a node takes no replica for this long.
 const DISTRUST: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     pub(crate) async fn watch_space(self: Arc<Self>, joined: Joined) {
@@ -39,7 +39,7 @@ impl Node {
             let own = *measured.borrow();
             let roster = self.client.roster();
             if let Some(layout) = &roster.layout {
-                of_groups = self.client.share_headroom(node, own, PATIENCE).await.unwrap_or(of_groups);
+                of_groups = self.client.share_headroom(node, own, TIMEOUT).await.unwrap_or(of_groups);
                 let partitions = layout.partitions();
                 let held = partitions.ids().filter(|&id| layout.replicas(ReplicaSet::Partition(id)).contains(&node));
                 // One that is being moved here is sent slices too.
@@ -104,7 +104,7 @@ impl Node {
                 // A report that is not on record may yet arrive, so it too has to be superseded.
                 report = report.max(on_record).updated(room);
                 if report != on_record {
-                    self.client.tell_of_space(node, report, Instant::now() + PATIENCE).await;
+                    self.client.tell_of_space(node, report, Instant::now() + TIMEOUT).await;
                 }
                 may_block_writes = is_short || on_record.room() >= Room::Short;
             }

@@ -13,9 +13,9 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 /// An election, or a node that is slow to answer, is soon over.
-const PATIENCE: Duration = Duration::from_secs(5);
+const MAX_WAIT: Duration = Duration::from_secs(5);
 /// The stop itself may have caused either.
-const PATIENCE_AFTER_A_STOP: Duration = Duration::from_secs(15);
+const MAX_WAIT_AFTER_A_STOP: Duration = Duration::from_secs(15);
 
 impl Cluster {
     /// Each new node goes to the zone that has fewest, and takes the first ports that no other node has.
@@ -92,11 +92,11 @@ impl Cluster {
                 self.dir.data(name).display()
             );
         }
-        self.ensure_dispensable(node, PATIENCE, &lock).context("its data may be needed")?;
+        self.ensure_dispensable(node, MAX_WAIT, &lock).context("its data may be needed")?;
         let was_running = !self.needs_start(node);
         self.stop(node)?;
         // The lock holds off no other machine. But each stops its node before this look, so of two, one sees the other.
-        if let Err(error) = self.ensure_dispensable(node, PATIENCE_AFTER_A_STOP, &lock) {
+        if let Err(error) = self.ensure_dispensable(node, MAX_WAIT_AFTER_A_STOP, &lock) {
             if was_running {
                 self.start_under(&[node], &[], &lock)?;
             }
@@ -118,7 +118,7 @@ impl Cluster {
             };
             if !force {
                 let refusal = || format!("restarting {} would fail requests, so it takes --force", node.name);
-                self.ensure_dispensable(node, PATIENCE, &lock).with_context(refusal)?;
+                self.ensure_dispensable(node, MAX_WAIT, &lock).with_context(refusal)?;
             }
             eprintln!("restarting {}", node.name);
             self.stop(node)?;
@@ -135,7 +135,7 @@ impl Cluster {
 
     /// A node can be spared if the other two zones are whole. One whose replicas have been rebuilt is not missed.
     /// That stays so only while no other command can stop one.
-    fn ensure_dispensable(&self, node: &Entry, patience: Duration, _: &Lock) -> Result<()> {
+    fn ensure_dispensable(&self, node: &Entry, max_wait: Duration, _: &Lock) -> Result<()> {
         let check = || {
             let status = Status::from_any(&self.gateways())?;
             let is_out = |other: &&Node| other.is_member() && other.name != node.name && other.state != "serving";
@@ -162,7 +162,7 @@ impl Cluster {
                 None => Ok(()),
             }
         };
-        if wait_until(patience, || check().is_ok()) { Ok(()) } else { check() }
+        if wait_until(max_wait, || check().is_ok()) { Ok(()) } else { check() }
     }
 
     fn stop(&self, node: &Entry) -> Result<()> {

@@ -399,7 +399,7 @@ impl Run<'_> {
                 }
                 _ => progress.fractions.tell(new, original, writes.into_iter()),
             }
-            // A name that the script has chosen is looked up only as its write is aimed.
+            // A name that the script has chosen is looked up only as its write is resolved.
             let sources = Arc::<[IndexId]>::from(&progress.sources[..]);
             for (write, _) in left.iter_mut().filter(|(write, _)| !matches!(write.expect, Expect::Same(_))) {
                 write.extras.get_or_insert_default().copied_from = Some(sources.clone());

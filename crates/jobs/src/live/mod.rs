@@ -9,7 +9,7 @@ mod brake;
 mod copy;
 mod definition;
 
-use crate::step::PATIENCE;
+use crate::step::TIMEOUT;
 use crate::{Job, Stage, Step};
 use brake::{Brake, LONGEST_STEP};
 use copy::{Copied, Indexes, Scan};
@@ -248,7 +248,7 @@ impl Job for LiveReindex {
         if copied.as_ref().is_err_and(|failure| failure.status == 410)
             && Duration::from_millis(
                 step.took_ms().saturating_sub(*progress.lost_changes_at_ms.get_or_insert(step.took_ms())),
-            ) < PATIENCE
+            ) < TIMEOUT
         {
             (progress.phase, progress.created) = (Phase::Clearing(Scan::of_all()), 0);
             return Ok(None);
@@ -256,7 +256,7 @@ impl Job for LiveReindex {
         let Indexes { source: (_, source), destination: (_, destination) } = progress.indexes;
         // Small edits that take all of a partition's rate keep a large document out for as long as they go on.
         if began.elapsed() >= WAIT_OF_A_MIRROR && copied.as_ref().is_err_and(|failure| failure.status == 429) {
-            if self.stalled_since.get_or_insert(began).elapsed() > PATIENCE {
+            if self.stalled_since.get_or_insert(began).elapsed() > TIMEOUT {
                 return Ok(copied.err().map(|failure| self.fail(step, progress, failure)));
             }
             let is_busy = copy::has_many_changes(step, &progress.indexes, progress.position).await;
