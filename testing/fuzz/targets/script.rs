@@ -4,7 +4,6 @@
 
 #![no_main]
 
-use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_script::{Context, Edit, update};
 
@@ -13,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
     let run = || {
         let meter = CostMeter::new(2_000_000);
         let context = Context { source: source.as_bytes(), version: Some(1), ..Context::default() };
-        let edited = update(ClusterVersion::NEWEST, script, br#"{"n":2,"list":[1,"a"]}"#, context, &meter);
+        let edited = update(script, br#"{"n":2,"list":[1,"a"]}"#, context, &meter);
         (edited.map(|edited| edited.edit), meter.spent())
     };
     let outcome = run();
