@@ -12,8 +12,7 @@
 //!
 //! let meter = epochal_model::cost::CostMeter::unlimited();
 //! let context = Context { source: br#"{"stock":3,"price":1.10}"#, id: "1", ..Context::default() };
-//! let rules = epochal_compat::ClusterVersion::NEWEST;
-//! let edited = update(rules, "ctx._source.stock -= params.sold", br#"{"sold":2}"#, context, &meter)?;
+//! let edited = update("ctx._source.stock -= params.sold", br#"{"sold":2}"#, context, &meter)?;
 //! assert_eq!(edited.edit, Edit::Store(br#"{"stock":1,"price":1.10}"#.into()));
 //! # Ok::<(), epochal_model::Error>(())
 //! ```
