@@ -34,9 +34,20 @@ A second run, with 30 new tables, found one of a single row whose quoted tabs we
 
 A header used to be accepted unless something spoke against it, and nothing speaks against `Oak table,Berlin`. To ask about every table of texts would have refused `name,city`.
 So now something must speak for it: values below it, a spelling that the rows lack, a known field, or a list of common names in twelve languages. That list only ever spares a question.
-A first row of data that has a cell such as `Color` still passes for a header.
 
-An envelope cannot be told from a document with a list. One lone object is in doubt, and so are several that have only a list and keys of paging. Pages with other keys pass for documents, unless `--id-field` is given.
+An envelope cannot be told from a document with a list. One lone object is in doubt, and so are several that have only a list and keys of paging.
+
+## Files without a sign
+
+Four misreadings were left, in files that show nothing of their form. [Each has a test](../../crates/epochal/src/import/file/tests/unmarked.rs).
+
+| It did | It does | Why not otherwise |
+| --- | --- | --- |
+| Trimmed every plain cell | Keeps the spaces around a text, as RFC 4180 says, unless each separator of the header has a space beside it. Both are said. | A refusal would stop every catalogue in which one title ends in a space. Never to trim would store ` Oak` for `sku, title`. |
+| Took the quotes off between tabs, so that `""` was empty | Refuses, unless a cell needs its quotes, or the header or a whole row has them. It then says that it takes them off. | No standard covers tabs. Spreadsheets quote and databases do not, so either default spoils one of them. Between commas RFC 4180 decides, and blank cells are counted. |
+| Took `Color,Berlin` for a header | Needs more than half of the names to be common, unless all are spelled as `made_in` is, and above texts it says which line it took | Without the list, `Title,Description` would be refused. `Color,Size` as data cannot be told from a header. |
+| Took pages with keys of their own for documents | Refuses if only their lists and paging differ, or one has a key such as `has_more`. Otherwise it stores each whole, and names the option. | Orders with their items look just like that. |
+| Dropped the carriage return that ended a row's last text, with `mysql-batch` | Keeps it if any row of the first 4 MB ends in a line feed alone | Windows ends every row in both |
 
 ## What it costs
 

@@ -39,6 +39,11 @@ impl Dialect {
         !matches!(self, Dialect::Postgres | Dialect::Mysql | Dialect::MysqlBatch)
     }
 
+    /// Whether it may end a row with a carriage return that is part of the text.
+    pub fn has_bare_returns(self) -> bool {
+        matches!(self, Dialect::Mysql | Dialect::MysqlBatch)
+    }
+
     /// Whether a quote after a backslash leaves its cell open.
     pub fn escapes_quotes(self) -> bool {
         self.has_escapes() || matches!(self, Dialect::Backslash | Dialect::Php)

@@ -43,7 +43,7 @@ pub fn import(options: &Options, index: &str, path: &Path) -> Result<()> {
     let is_of_backup = crate::backup::holds(path);
     // An index that was made for a backup's files takes them as the original did.
     let plan = match is_of_backup && mapping.exists {
-        true => Plan { format: Format::Ndjson, layout: None, choices: Vec::new() },
+        true => Plan { format: Format::Ndjson, layout: None, choices: Vec::new(), notes: Vec::new() },
         false => Plan::make(&input, path, &mapping, reading)
             .with_context(|| format!("nothing was imported from {}", path.display()))?,
     };
@@ -91,6 +91,7 @@ struct Plan {
     /// Set for a table.
     layout: Option<Layout>,
     choices: Vec<Choice>,
+    notes: Vec<String>,
 }
 
 impl Plan {
@@ -105,7 +106,7 @@ impl Plan {
             let mut records = json::records(input.text(&progress)?, format, options)?;
             (None, json::profile(&mut *records, crate::backup::holds(path), mapping, options)?)
         };
-        Ok(Plan { format, layout, choices: types::choose(&contents, mapping, options)? })
+        Ok(Plan { format, layout, choices: types::choose(&contents, mapping, options)?, notes: contents.notes })
     }
 
     fn records<'a>(&'a self, text: impl BufRead + 'a, options: &'a FileOptions) -> Result<Box<dyn Records + 'a>> {
@@ -128,13 +129,7 @@ impl Plan {
     }
 
     fn show(&self, out: &mut impl Write) -> Result<()> {
-        if let Some(layout) = self.layout.as_ref().filter(|layout| layout.titles > 0) {
-            let line = layout.header.line;
-            writeln!(
-                out,
-                "Line {line} names the columns, and what is above it is left out. --header-line changes that."
-            )?;
-        }
+        self.notes.iter().try_for_each(|note| writeln!(out, "{note}"))?;
         let fields = self.choices.iter().filter(|choice| choice.name != "_id");
         let Some(width) = fields.clone().map(|choice| choice.name.chars().count()).max() else { return Ok(()) };
         writeln!(out, "Fields:")?;

@@ -5,7 +5,7 @@ use super::dialect::Dialect;
 use super::input::Format;
 use super::mapping::Type;
 use super::number::DecimalMark;
-use super::table::Quoting;
+use super::table::{Quoting, Spaces};
 use clap::ValueEnum;
 use encoding_rs::Encoding;
 use std::num::NonZeroUsize;
@@ -48,6 +48,9 @@ pub struct FileOptions {
     /// What a quote means in CSV [default: standard, unless that would join what look like rows]
     #[arg(long)]
     pub quoting: Option<Quoting>,
+    /// What becomes of spaces around a text of CSV, outside quotes [default: keep, unless the header is padded]
+    #[arg(long)]
+    pub spaces: Option<Spaces>,
     /// The line of CSV that names the columns, or 0 if none does [default: the first below any titles]
     #[arg(long, value_name = "NUMBER")]
     pub header_line: Option<u64>,

@@ -39,6 +39,10 @@ pub struct Profile {
     pub possible_nulls: Seen,
     /// The cells with the likes of `\n`.
     pub possible_escapes: Seen,
+    /// The cells that have spaces around them.
+    pub padded: Seen,
+    /// The cells that are `""` or have only spaces.
+    pub blanks: Seen,
     /// By [`DecimalMark`].
     pub numbers: [Numbers; 2],
     /// By [`DateOrder`].

@@ -10,6 +10,7 @@ use super::mapping::{Mapping, Slot, Type, copied_to};
 use super::number::{DecimalMark, is_currency};
 use super::options::for_shell;
 use super::profile::{Dates, Numbers, Profile};
+use super::table::Spaces;
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
 
@@ -19,6 +20,9 @@ pub struct Contents {
     pub fields: Vec<(String, Profile)>,
     /// Set for a table. Documents of JSON are sent as they are, so their values cannot be respelled.
     pub delimiter: Option<u8>,
+    pub spaces: Spaces,
+    /// What a person should know about how the file as a whole is read.
+    pub notes: Vec<String>,
 }
 
 pub struct Choice {
@@ -70,7 +74,7 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
     let (mut choices, mut doubts) = (Vec::new(), String::new());
     for (name, profile) in contents.fields.iter().filter(|(_, it)| it.values > 0 || it.missing.any()) {
         let field = Field::new(name, profile, contents.delimiter, marks, orders, has_dotted_dates, options);
-        match field.choose(mapping).and_then(|choice| field.check_text(choice)) {
+        match field.choose(mapping).and_then(|choice| field.check_text(choice, contents.spaces)) {
             Ok(choice) => choices.push(choice),
             Err(doubt) => doubts += &format!("\n  [{name}] {doubt}"),
         }
@@ -186,8 +190,8 @@ impl<'a> Field<'a> {
     }
 
     /// Fails if a column is stored as text, but has what may be a database's mark for no value.
-    fn check_text(&self, mut choice: Choice) -> Result<Choice> {
-        let Profile { possible_nulls: nulls, possible_escapes: escapes, .. } = self.profile;
+    fn check_text(&self, mut choice: Choice, spaces: Spaces) -> Result<Choice> {
+        let Profile { possible_nulls: nulls, possible_escapes: escapes, padded, blanks, .. } = self.profile;
         if !matches!(choice.conversion, Conversion::Text | Conversion::TextWithoutFractions) {
             return Ok(choice);
         }
@@ -200,6 +204,11 @@ impl<'a> Field<'a> {
         if escapes.any() && self.options.dialect.is_none() {
             choice.remarks.push(format!("backslashes are part of the text, as in {escapes}"));
         }
+        choice.remarks.extend(padded.any().then(|| match spaces {
+            Spaces::Keep => format!("spaces stay around {}, such as {padded}; --spaces trim drops them", padded.count),
+            Spaces::Trim => format!("without the spaces around {padded}, as in the header; --spaces keep keeps them"),
+        }));
+        choice.remarks.extend(blanks.any().then(|| format!("{} blank and left out, such as {blanks}", blanks.count)));
         Ok(choice)
     }
 

@@ -10,6 +10,7 @@ use super::FileOptions;
 use super::dialect::Dialect;
 use super::input::Format;
 use super::mapping::Mapping;
+use super::table::Spaces;
 use super::types::Contents;
 use crate::import::records::{Lines, Record, Records};
 use anyhow::{Context, Result, bail};
@@ -70,10 +71,8 @@ pub fn profile(
              has escaped the JSON once more, or --dialect plain if the backslashes are part of the text"
         );
     }
-    if options.documents_at.is_none() {
-        envelope.ensure_none(options)?;
-    }
-    Ok(Contents { fields: fields.profiles, delimiter: None })
+    let note = if options.documents_at.is_none() { envelope.ensure_none(options)? } else { None };
+    Ok(Contents { fields: fields.profiles, delimiter: None, spaces: Spaces::Keep, notes: Vec::from_iter(note) })
 }
 
 /// Gives records as plain JSON.

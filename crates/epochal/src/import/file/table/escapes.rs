@@ -121,7 +121,7 @@ impl Trial {
     }
 
     fn add(&mut self, row: &Row, width: usize) {
-        self.has_quoted_cells |= row.has_quoted_cell;
+        self.has_quoted_cells |= row.has_quoted_cell();
         if row.fault.is_some() || row.width() != width {
             self.bad_rows += 1;
         } else if row.escaped.is_some() && self.example.is_none() {

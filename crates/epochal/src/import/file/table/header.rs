@@ -16,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 const WORDS_OF_NAMES: &str = "address answer article author body brand caption category city code col color colour column \
     comment comments company condition content country customer date department desc description email field first \
     firstname full gender genre group handle headline id image item key keyword keywords kind label language last lastname \
-    link location long manufacturer material message model name names note notes number phone price product query question \
+    link location long manufacturer material message model name names note notes number origin phone price product query question \
     region seller short size sku slug source state status street subject summary supplier surname tag tags target term text \
     title topic type url user username value vendor word \
     artikel artikelnummer beschreibung bezeichnung farbe hersteller kategorie marke nachname ort produkt produktname stadt \
@@ -58,9 +58,13 @@ pub fn ensure_names_columns(rows: &[Row], titles: usize, mapping: &Mapping, opti
         );
     }
     let names = Vec::from_iter(header.filled().map(|(_, cell)| String::from_utf8_lossy(cell)));
+    let common = names.iter().filter(|name| is_common_name(name)).count();
     ensure!(
         names_values(header, &body)
-            || names.iter().any(|name| is_common_name(name) || matches!(mapping.slot(name), Slot::Mapped(_)))
+            || names.iter().any(|name| matches!(mapping.slot(name), Slot::Mapped(_)))
+            // A row of data may well have one such word, but hardly beside nothing but identifiers.
+            || 2 * common > names.len()
+            || common > 0 && header.filled().all(|(_, name)| is_identifier(name))
             || is_spelled_apart(header, &body),
         "line {line} may name the columns, or may be data: nothing sets {:.80} apart from the texts below it. Give \
          --header-line {line} if it names them, or {WITHOUT}",
@@ -81,13 +85,14 @@ fn is_common_name(name: &str) -> bool {
     words.peek().is_some() && words.all(|word| WORDS_OF_NAMES.split(' ').any(|it| it == word))
 }
 
+fn is_identifier(cell: &[u8]) -> bool {
+    cell.first().is_some_and(|first| first.is_ascii_lowercase() || *first == b'_')
+        && cell.iter().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(byte))
+}
+
 /// Whether a row is spelled as names are, and the rows below it are not.
 fn is_spelled_apart(header: &Row, body: &[Row]) -> bool {
     type Trait = fn(&[u8]) -> bool;
-    let is_identifier: Trait = |cell| {
-        cell.first().is_some_and(|first| first.is_ascii_lowercase() || *first == b'_')
-            && cell.iter().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(byte))
-    };
     let is_in_capitals: Trait = |cell| cell.is_ascii() && !cell.iter().any(u8::is_ascii_lowercase);
     let is_letter: Trait = |cell| matches!(cell, [letter] if letter.is_ascii_alphabetic());
     let traits_of_data: [Trait; 4] = [
@@ -140,7 +145,7 @@ fn is_surely_a_header(title: &Row, header: &Row, body: &[Row]) -> bool {
 }
 
 /// Whether a row has a word above a column of numbers or dates.
-fn names_values(header: &Row, body: &[Row]) -> bool {
+pub fn names_values(header: &Row, body: &[Row]) -> bool {
     let mut words = header.filled().filter(|(_, name)| !is_missing(&String::from_utf8_lossy(name), &[]));
     words.any(|(place, _)| are_most(body, place, is_value))
 }

@@ -1,13 +1,13 @@
 //! Finds how a table is laid out, from its first rows: what separates its cells, and which row names its columns.
 
 use super::header::{self, count_titles};
-use super::row::{Fault, Quoting, Row, Syntax};
+use super::row::{Fault, Quoting, Row, Spaces, Syntax};
 use super::rows::Rows;
 use crate::import::file::FileOptions;
 use crate::import::file::dialect::Dialect;
 use crate::import::file::mapping::Mapping;
 use anyhow::{Context, Result, bail, ensure};
-use memchr::memmem;
+use memchr::{memchr_iter, memmem};
 use std::cmp::Reverse;
 use std::io::Read;
 
@@ -27,12 +27,15 @@ pub struct Head {
 pub struct Layout {
     pub syntax: Syntax,
     pub has_quoted_cells: bool,
+    pub spaces: Spaces,
     /// Its line is 0 if there is none.
     pub header: Row,
     /// By place. Empty for a column that has none, and `None` for one that is to be left out.
     pub names: Vec<Option<String>>,
     /// How many rows stand above the header.
     pub titles: usize,
+    /// Whether the header was chosen without an option, and with no numbers or dates below it to bear that out.
+    pub may_be_data: bool,
     /// What a row may have. They differ where the header or the other rows end in a separator.
     widths: [usize; 3],
 }
@@ -63,9 +66,10 @@ impl Head {
 
 impl Layout {
     pub fn find(head: &Head, mapping: &Mapping, options: &FileOptions) -> Result<Layout> {
-        let syntax = Syntax::new(head.delimiter, options);
+        let mut syntax = Syntax::new(head.delimiter, options);
+        syntax.keeps_returns = syntax.dialect.has_bare_returns() && has_lone_line_feed(&head.bytes);
         let rows = first_rows(&head.bytes, &syntax, head.first_line);
-        let has_quoted_cells = rows.iter().any(|row| row.has_quoted_cell);
+        let has_quoted_cells = rows.iter().any(Row::has_quoted_cell);
         let titles = if options.header_line.is_some() { 0 } else { count_titles(&rows) };
         let header = rows.get(titles).filter(|_| head.first_line > 0).cloned().unwrap_or_default();
         if let Some(fault) = header.fault {
@@ -79,7 +83,11 @@ impl Layout {
         let width = if header.line == 0 { usual_width } else { header.width() };
         let names = names(&header, width, options)?;
         let named = names.iter().rposition(|name| name.as_deref() != Some("")).map_or(0, |last| last + 1);
-        Ok(Layout { syntax, has_quoted_cells, header, names, titles, widths: [named, width, usual_width.max(named)] })
+        let spaces = options.spaces.unwrap_or(if header.is_padded() { Spaces::Trim } else { Spaces::Keep });
+        let widths = [named, width, usual_width.max(named)];
+        let body = rows.get(titles + 1..).unwrap_or_default();
+        let may_be_data = options.header_line.is_none() && header.line > 0 && !header::names_values(&header, body);
+        Ok(Layout { syntax, has_quoted_cells, spaces, header, names, titles, may_be_data, widths })
     }
 
     /// Why a row's cells cannot be given to the columns.
@@ -105,6 +113,11 @@ fn names(header: &Row, width: usize, options: &FileOptions) -> Result<Vec<Option
         names[number.get() - 1] = Some(name.clone()).filter(|name| !name.is_empty());
     }
     Ok(names)
+}
+
+/// Whether a row of a dump ends in a line feed without a carriage return.
+fn has_lone_line_feed(head: &[u8]) -> bool {
+    memchr_iter(b'\n', head).any(|at| !matches!(head[..at].last(), Some(b'\r' | b'\\')))
 }
 
 /// A first line such as `sep=;` is meant for Excel.
@@ -156,6 +169,6 @@ fn fitness(rows: &[Row]) -> Option<(usize, Reverse<usize>, usize, usize)> {
     let usual_width = usual_width(rows[titles..].iter()).max(header.width());
     let fitting = rows[titles..].iter().filter(|row| [header.width(), usual_width].contains(&row.width()));
     // A feed's tabs may cut through quotes, so those inside quoted cells would fit as well as the true separator.
-    let quoted = rows.iter().filter(|row| row.has_quoted_cell).count();
+    let quoted = rows.iter().filter(|row| row.has_quoted_cell()).count();
     Some((fitting.count(), Reverse(titles), quoted, header.width()))
 }

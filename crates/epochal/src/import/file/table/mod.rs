@@ -9,7 +9,7 @@ mod row;
 mod rows;
 
 pub use layout::Layout;
-pub use row::Quoting;
+pub use row::{Quoting, Spaces};
 
 use super::FileOptions;
 use super::cell::Conversion;
@@ -82,6 +82,10 @@ struct Signs {
     /// The rows with a cell that keeps the quotes around it, since the dialect has none.
     kept_quotes: Seen,
     object_ids: Seen,
+    /// The cells between tabs that lose their quotes, though no option has said that they should.
+    dropped_quotes: Seen,
+    /// Whether a spreadsheet would have quoted any of them, or all cells of a row are quoted.
+    needs_quotes: bool,
 }
 
 /// Reads all of a table. Fails if it is in doubt how it is written, which rows are data, or what a column is called.
@@ -109,7 +113,14 @@ pub fn survey(
         escapes::ensure_none(input, head.delimiter, options)?;
     }
     signs.ensure_dialect_fits(head.delimiter)?;
-    outcome
+    let (layout, mut contents) = outcome?;
+    contents.notes.extend(signs.note_on_quotes(&layout)?);
+    if layout.titles > 0 || layout.may_be_data {
+        let above = if layout.titles > 0 { ", and what is above it is left out" } else { "" };
+        let line = layout.header.line;
+        contents.notes.push(format!("Line {line} names the columns{above}. --header-line changes that."));
+    }
+    Ok((layout, contents))
 }
 
 impl Signs {
@@ -117,15 +128,35 @@ impl Signs {
         let place = Place::Line(row.line);
         self.rows += 1;
         self.has_backslashes |= row.has_backslash;
-        self.has_quoted_cells |= row.has_quoted_cell;
+        self.has_quoted_cells |= row.has_quoted_cell();
         let note = |seen: &mut Seen, cell: Option<&[u8]>| {
             cell.inspect(|cell| seen.note_if(true, &String::from_utf8_lossy(cell), &place));
         };
+        if layout.syntax.delimiter == b'\t' && layout.syntax.are_quotes_in_doubt() {
+            for cell in row.quoted.iter().map(|&place| row.cell(place)) {
+                note(&mut self.dropped_quotes, Some(cell));
+                self.needs_quotes |= cell.iter().any(|byte| b"\",\t\r\n".contains(byte));
+            }
+            self.needs_quotes |= row.width() > 1 && row.quoted.len() == row.width();
+        }
         if options.dialect.is_none() {
             note(&mut self.object_ids, row.filled().map(|(_, cell)| cell).find(|cell| object_id(cell).is_some()));
         } else if options.quoting.is_none() && !layout.syntax.has_quotes() {
             note(&mut self.kept_quotes, row.cell_in_quotes());
         }
+    }
+
+    /// No standard says whether quotes between tabs are text. Spreadsheets add them, and databases do not.
+    fn note_on_quotes(&self, layout: &Layout) -> Result<Option<String>> {
+        let dropped = &self.dropped_quotes;
+        ensure!(
+            !dropped.any() || self.needs_quotes || layout.header.has_quoted_cell(),
+            "it has quotes around {dropped}, but no cell needs any. Give --quoting none if they are part of the text, \
+             as in a database's export, or --quoting standard to take them off"
+        );
+        Ok(dropped
+            .any()
+            .then(|| format!("The quotes around cells such as {dropped} are taken off. --quoting none keeps them.")))
     }
 
     fn ensure_dialect_fits(&self, delimiter: u8) -> Result<()> {
@@ -161,9 +192,15 @@ fn profile(text: impl Read, layout: &Layout, signs: &mut Signs, options: &FileOp
         for (place, cell) in row.filled().filter(|(place, _)| layout.names[*place].is_some()) {
             let (profile, cell) = (&mut profiles[place], decode(cell, row.line)?);
             profile.add_text(cell, &line, Some(options));
+            if let Some(padded) = row.padded(place).filter(|_| options.spaces.is_none()) {
+                profile.padded.note_if(true, &decode(padded, row.line)?, &line);
+            }
             profile.possible_nulls.note_if(row.possible_nulls.contains(&place), &cell, &line);
             let may_have_escape = || cell.split('\\').skip(1).any(|rest| rest.starts_with(['n', 't', '"']));
             profile.possible_escapes.note_if(row.has_backslash && may_have_escape(), &cell, &line);
+        }
+        for &place in row.blanks.iter().filter(|&&place| place < layout.names.len()) {
+            profiles[place].blanks.note_if(true, &"", &line);
         }
         std::mem::swap(&mut row, &mut last);
     }
@@ -184,7 +221,7 @@ fn profile(text: impl Read, layout: &Layout, signs: &mut Signs, options: &FileOp
         let names = Vec::from_iter(fields.iter().map(|(name, _)| name));
         bail!("--id-field names [{id}], but the columns in line {} are {names:?}", layout.header.line);
     }
-    Ok(Contents { fields, delimiter: Some(layout.syntax.delimiter) })
+    Ok(Contents { fields, delimiter: Some(layout.syntax.delimiter), spaces: layout.spaces, notes: Vec::new() })
 }
 
 /// A column needs a name of its own only if it has values.
@@ -233,9 +270,10 @@ impl<'a, R: Read> Table<'a, R> {
         // Of the last cell that was written. All but the last of them have their objects open.
         let mut last: &[&str] = &[];
         for Column { name, keys, place, conversion } in &self.columns {
-            let cell = decode(self.row.cell(*place), self.row.line)?;
-            let may_be_marked = !matches!(conversion, Conversion::Text | Conversion::TextWithoutFractions);
-            if cell.is_empty() || may_be_marked && is_missing(cell.trim(), &self.body.options.missing) {
+            let is_text = matches!(conversion, Conversion::Text | Conversion::TextWithoutFractions);
+            let padded = self.row.padded(*place).filter(|_| is_text && self.body.layout.spaces == Spaces::Keep);
+            let cell = decode(padded.unwrap_or(self.row.cell(*place)), self.row.line)?;
+            if self.row.cell(*place).is_empty() || !is_text && is_missing(cell.trim(), &self.body.options.missing) {
                 continue;
             }
             let shared = last.iter().zip(keys).take_while(|(last, key)| last == key).count();

@@ -1,6 +1,6 @@
 //! Cuts one row into cells, and undoes the quotes and the escapes of its dialect.
 //!
-//! Spaces around a cell are padding, unless they are inside its quotes or a program of some dialect wrote them.
+//! A plain cell is given without the spaces around it, which the row keeps aside for the columns that are stored as text.
 
 use crate::import::file::FileOptions;
 use crate::import::file::dialect::{Dialect, begins_with_drive, unescape};
@@ -18,6 +18,15 @@ pub enum Quoting {
     None,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub enum Spaces {
+    /// They are part of the text, as RFC 4180 says
+    #[default]
+    Keep,
+    /// They are padding
+    Trim,
+}
+
 /// How a table is written.
 #[derive(Clone)]
 pub struct Syntax {
@@ -27,6 +36,8 @@ pub struct Syntax {
     pub dialect: Dialect,
     /// What stands for no value, besides the dialect's own marks.
     pub null: Option<String>,
+    /// Rows end in a line feed alone, so a carriage return before it is part of the text.
+    pub keeps_returns: bool,
 }
 
 #[derive(Clone, Default)]
@@ -37,11 +48,16 @@ pub struct Row {
     pub fault: Option<Fault>,
     /// Whether it is spelled with a backslash, other than that of `\N`.
     pub has_backslash: bool,
-    pub has_quoted_cell: bool,
     /// The place of a cell that the dialect has read otherwise than a plain file's, unless that may well be a path.
     pub escaped: Option<usize>,
     /// The places of the cells `NULL` and `\N` that have no quotes, and were taken for text.
     pub possible_nulls: Vec<usize>,
+    /// The places of the cells that are `""` or have only spaces.
+    pub blanks: Vec<usize>,
+    /// The places of the cells in quotes.
+    pub quoted: Vec<usize>,
+    /// The cells that have spaces around them, by their places and as they are spelled.
+    padded: Vec<(usize, Vec<u8>)>,
     text: Vec<u8>,
     ends: Vec<usize>,
 }
@@ -76,11 +92,15 @@ struct Cursor<'a> {
 impl Syntax {
     pub fn new(delimiter: u8, options: &FileOptions) -> Syntax {
         let dialect = options.dialect.unwrap_or(Dialect::Plain);
-        Syntax { delimiter, quoting: options.quoting, dialect, null: options.null.clone() }
+        Syntax { delimiter, quoting: options.quoting, dialect, null: options.null.clone(), keeps_returns: false }
     }
 
     pub fn has_quotes(&self) -> bool {
         self.quoting.map_or(self.dialect.has_quotes(), |quoting| quoting == Quoting::Standard)
+    }
+
+    pub fn are_quotes_in_doubt(&self) -> bool {
+        self.quoting.is_none() && self.dialect == Dialect::Plain
     }
 
     fn is_null(&self, cell: &[u8]) -> bool {
@@ -112,6 +132,24 @@ impl Row {
         self.ends.get(place).map_or(&[], |&end| &self.text[start()..end])
     }
 
+    pub fn has_quoted_cell(&self) -> bool {
+        !self.quoted.is_empty()
+    }
+
+    /// A cell with the spaces around it, if it has any.
+    pub fn padded(&self, place: usize) -> Option<&[u8]> {
+        self.padded.binary_search_by_key(&place, |it| it.0).ok().map(|found| &self.padded[found].1[..])
+    }
+
+    /// Whether each of its separators has a space beside it.
+    pub fn is_padded(&self) -> bool {
+        let has_space = |place: usize| {
+            self.padded(place - 1).is_some_and(|cell| cell.ends_with(b" "))
+                || self.padded(place).is_some_and(|cell| cell.starts_with(b" "))
+        };
+        self.width() > 1 && (1..self.width()).all(has_space)
+    }
+
     /// The cells that are not empty, with their places.
     pub fn filled(&self) -> impl Iterator<Item = (usize, &[u8])> {
         (0..self.width()).map(|place| (place, self.cell(place))).filter(|(_, cell)| !cell.is_empty())
@@ -131,7 +169,10 @@ impl Row {
         self.text.clear();
         self.ends.clear();
         self.possible_nulls.clear();
-        (self.has_quoted_cell, self.escaped) = (false, None);
+        self.blanks.clear();
+        self.quoted.clear();
+        self.padded.clear();
+        self.escaped = None;
         // Files that were joined have the byte order mark of each.
         let at = if bytes.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
         let mut cursor = Cursor { bytes, is_all, at, syntax, has_quotes, has_escape: false, has_stray: false };
@@ -148,6 +189,7 @@ impl Row {
     fn add_cell(&mut self, cursor: &mut Cursor) -> Result<(), Obstacle> {
         let Syntax { delimiter, dialect, .. } = *cursor.syntax;
         let (place, start) = (self.ends.len(), self.text.len());
+        let begins_at = cursor.at;
         if dialect == Dialect::Plain {
             cursor.at += cursor.rest().iter().take_while(|&&byte| byte == b' ' && byte != delimiter).count();
         }
@@ -161,8 +203,14 @@ impl Row {
             true => cursor.read_escaped(&mut self.text)?,
             false => cursor.read_bare(&mut self.text)?,
         };
+        let whole = &cursor.bytes[begins_at..cursor.at];
+        if self.text.len() == start && !whole.is_empty() {
+            self.blanks.push(place);
+        } else if !is_quoted && whole.len() > bare.len() {
+            self.padded.push((place, whole.into()));
+        }
         if is_quoted {
-            self.has_quoted_cell = true;
+            self.quoted.push(place);
             if !bare.is_empty() {
                 return Err(Obstacle::Fault(Fault::BadQuote));
             }
@@ -259,7 +307,8 @@ impl<'a> Cursor<'a> {
         loop {
             let rest = self.rest();
             let mut end = self.or_end(memchr3(self.syntax.delimiter, b'\n', b'\\', rest))?;
-            end -= usize::from(rest.get(end) == Some(&b'\n') && rest[..end].ends_with(b"\r"));
+            let ends_in_both = rest.get(end) == Some(&b'\n') && rest[..end].ends_with(b"\r");
+            end -= usize::from(ends_in_both && !self.syntax.keeps_returns);
             text.extend(&rest[..end]);
             self.at += end;
             if rest.get(end) != Some(&b'\\') {

@@ -4,7 +4,6 @@
 //! only its own line, and reading goes on with the next.
 
 use super::row::{Fault, Obstacle, Row, Syntax};
-use crate::import::file::dialect::Dialect;
 use crate::import::records::MAX_RECORD_BYTES;
 use anyhow::{Result, ensure};
 use memchr::{memchr_iter, memchr2, memchr2_iter};
@@ -40,7 +39,7 @@ impl<R: Read> Rows<R> {
                 false => count_line_breaks(text),
             };
             ensure!(
-                breaks == 0 || !self.are_quotes_in_doubt() || !may_be_several_rows(text, &self.syntax),
+                breaks == 0 || !self.syntax.are_quotes_in_doubt() || !may_be_several_rows(text, &self.syntax),
                 "line {} opens a quote that line {} closes, but each of them looks like a row of its own. Give \
                  --quoting none if the quotes are part of the text, or --quoting standard if this is one row",
                 self.line,
@@ -60,7 +59,7 @@ impl<R: Read> Rows<R> {
     fn cut(&mut self, row: &mut Row) -> Result<usize> {
         let mut has_quotes = self.syntax.has_quotes();
         // Feeds with tabs are as a rule not quoted.
-        let may_be_feed = self.syntax.delimiter == b'\t' && self.are_quotes_in_doubt();
+        let may_be_feed = self.syntax.delimiter == b'\t' && self.syntax.are_quotes_in_doubt();
         let fault = loop {
             let rest = &self.buffer[self.start..];
             match row.parse(rest, self.is_at_end, &self.syntax, has_quotes) {
@@ -76,10 +75,6 @@ impl<R: Read> Rows<R> {
         };
         *row = Row::faulty(row.line, fault);
         Ok(0)
-    }
-
-    fn are_quotes_in_doubt(&self) -> bool {
-        self.syntax.quoting.is_none() && self.syntax.dialect == Dialect::Plain
     }
 
     fn skip_line(&mut self) -> Result<()> {
@@ -144,11 +139,12 @@ fn may_be_several_rows(text: &[u8], syntax: &Syntax) -> bool {
 mod tests {
     use super::super::row::Quoting;
     use super::*;
+    use crate::import::file::dialect::Dialect;
     use proptest::prelude::*;
 
     /// Each row's line and cells.
     fn read(text: &str, delimiter: u8, quoting: Option<Quoting>) -> Result<Vec<String>> {
-        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None })
+        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None, keeps_returns: false })
     }
 
     fn read_as(text: &str, syntax: Syntax) -> Result<Vec<String>> {
@@ -206,7 +202,7 @@ mod tests {
             let text = [&"a".repeat(READ_BYTES - room), &row, "z"].join(&line_end);
             let last_line = 3 + cells.concat().matches('\n').count();
             let expected = [format!("2 {}", cells.join("|")), format!("{last_line} z")];
-            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None }).unwrap();
+            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None, keeps_returns: false }).unwrap();
             prop_assert_eq!(&rows[1..], expected);
         }
 

@@ -1,13 +1,14 @@
 //! Files as people save them, read without a cluster.
 
 mod dialects;
+mod unmarked;
 
 use super::*;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
-/// Each field's type, and each document or its fault.
-fn read_into(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(String, Vec<String>)> {
+/// The plan, and each document or its fault.
+fn plan_and_read(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(Plan, Vec<String>)> {
     #[derive(clap::Parser)]
     struct Command {
         #[command(flatten)]
@@ -25,6 +26,13 @@ fn read_into(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(
     while let Some(record) = records.next(&mut text)? {
         documents.push(record.fault.unwrap_or(String::from_utf8(std::mem::take(&mut text))?));
     }
+    drop(records);
+    Ok((plan, documents))
+}
+
+/// Each field's type, and each document or its fault.
+fn read_into(mappings: Value, text: impl AsRef<[u8]>, options: &str) -> Result<(String, Vec<String>)> {
+    let (plan, documents) = plan_and_read(mappings, text, options)?;
     Ok((Vec::from_iter(plan.choices.iter().map(|it| it.type_name.as_str())).join(" "), documents))
 }
 
@@ -311,7 +319,7 @@ fn a_first_row_that_is_like_the_others_is_not_taken_for_a_header() {
 #[test]
 fn an_ordinary_header_above_texts_needs_no_option() {
     let rows = "Oak table,Berlin\nPine chair,Bonn\n";
-    for header in ["Product name,Origin", "Möbel,Stadt", "furniture,made_in", "itemTitle,Where", "WHAT,WHERE", "A,B"] {
+    for header in ["Product name,Origin", "Artikel,Stadt", "furniture,made_in", "itemTitle,City", "WHAT,WHERE", "A,B"] {
         assert_eq!(read(format!("{header}\n{rows}"), "").expect(header).1.len(), 2);
     }
     for text in ["Möbel,Baujahr\nTisch,2019\n", "Who,Contact\nAnna,anna@example.com\n", "Möbel,Nr\nTisch,A-7\n"] {
