@@ -1,5 +1,6 @@
 //! `load`: creates the index and fills it with revision 0 of every listing.
 
+use crate::ageing::Ageing;
 use crate::http::Request;
 use crate::state::State;
 use crate::target::{Target, concurrently};
@@ -7,6 +8,7 @@ use crate::wire::{self, BulkAnswer};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -38,6 +40,9 @@ pub struct Options {
     /// Which of them this is. Part 0 creates the index, and the others wait for it.
     #[arg(long, default_value_t = 0)]
     part: u64,
+    /// Spread the listings over so many seqs, as hours of edits would, by sending writes that fail among them.
+    #[arg(long, default_value_t = 0)]
+    seqs: u64,
 }
 
 pub fn load(target: &Target, options: &Options) -> Result<bool> {
@@ -54,12 +59,15 @@ pub fn load(target: &Target, options: &Options) -> Result<bool> {
     let next_batch = AtomicU64::new(options.part);
     let loaded = AtomicU64::new(0);
     let reported_s = AtomicU64::new(0);
-    let bulks = listings.div_ceil(options.batch).saturating_sub(options.part).div_ceil(options.parts);
+    let ageing = Ageing::new(listings, options.seqs);
+    let bulks = ageing.seqs.div_ceil(options.batch).saturating_sub(options.part).div_ceil(options.parts);
     concurrently(options.clients, (0..bulks).into_par_iter(), |_| {
         let first = next_batch.fetch_add(options.parts, Relaxed) * options.batch;
-        let ids = first..listings.min(first + options.batch);
-        send(target, ids.clone().collect())?;
-        let loaded = loaded.fetch_add(ids.end - first, Relaxed) + ids.end - first;
+        let end = ageing.seqs.min(first + options.batch);
+        let ids = Vec::from_iter(ageing.place(first)..ageing.place(end));
+        let len = ids.len() as u64;
+        send(target, ids, first + len..end)?;
+        let loaded = loaded.fetch_add(len, Relaxed) + len;
         let now_s = start.elapsed().as_secs() / 5 * 5;
         if reported_s.fetch_max(now_s, Relaxed) < now_s {
             eprintln!("{now_s} s: {loaded} of {} listings", listings / options.parts);
@@ -118,15 +126,17 @@ fn wait_for_index(target: &Target) -> Result<()> {
     Ok(())
 }
 
-/// Indexes the listings, sending again those that the server had no room for.
-fn send(target: &Target, mut ids: Vec<u64>) -> Result<()> {
+/// Indexes the listings, sending again those that the server had no room for. Each of the `gaps` takes a seq, and leaves nothing.
+fn send(target: &Target, mut ids: Vec<u64>, mut gaps: Range<u64>) -> Result<()> {
     let start = Instant::now();
     loop {
         let document = |id| wire::document(&target.market, id, 0).expect("revision 0 exists");
         let lines = ids.iter().map(|&id| format!("{{\"index\":{{\"_id\":\"{id}\"}}}}\n{}\n", document(id)));
-        let answer: BulkAnswer =
-            target.insist(&target.request("POST", "/_bulk?timeout=50s", lines.collect::<String>()))?;
-        ensure!(answer.items.len() == ids.len(), "{} results for {} listings", answer.items.len(), ids.len());
+        let writes = ids.len() + gaps.clone().count();
+        let failing = gaps.by_ref().map(|gap| format!("{{\"update\":{{\"_id\":\"gap-{gap}\"}}}}\n{{\"doc\":{{}}}}\n"));
+        let body = lines.chain(failing).collect::<String>();
+        let answer: BulkAnswer = target.insist(&target.request("POST", "/_bulk?timeout=50s", body))?;
+        ensure!(answer.items.len() == writes, "{} results for {writes} writes", answer.items.len());
         for (id, item) in std::mem::take(&mut ids).into_iter().zip(answer.items) {
             let status = item.result.status;
             if !matches!(status, 200 | 201) {

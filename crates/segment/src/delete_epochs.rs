@@ -71,6 +71,11 @@ impl DeleteEpochs {
         self.runs.resize_with(rows.div_ceil(RUN_ROWS) as usize, Run::default);
     }
 
+    /// That leaves out the deletes themselves.
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.runs[..])
+    }
+
     /// For a row that had not died before.
     #[inline]
     pub fn insert(&self, row: RowId, epoch: Epoch) {

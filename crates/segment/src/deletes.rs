@@ -35,6 +35,10 @@ impl RowSet {
         self.len
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.words[..]) + self.parities.get().map_or(0, |parities| parities.len())
+    }
+
     #[inline]
     pub fn contains(&self, row: RowId) -> bool {
         self.word(row as usize / 64) >> (row % 64) & 1 == 1
@@ -110,6 +114,10 @@ impl Deletes {
     pub fn grow(&mut self, rows: u32) {
         self.killed.resize_with(rows.div_ceil(64) as usize, Default::default);
         self.epochs.grow(rows);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.killed[..]) + self.epochs.heap_bytes()
     }
 
     /// Only a row's first deletion counts.

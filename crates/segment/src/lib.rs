@@ -208,6 +208,11 @@ impl Segment {
         (self.rows.file.stored().len() + self.dictionary.file.stored().len()) as u64
     }
 
+    /// What it keeps in the heap for its rows and seqs, however little it is read or edited.
+    pub fn heap_bytes(&self) -> usize {
+        self.deletes.heap_bytes() + self.live_docs.as_ref().map_or(0, LiveDocs::heap_bytes)
+    }
+
     /// See [`Dictionary::debt_bytes`].
     pub fn debt_bytes(&self) -> u64 {
         self.dictionary.debt_bytes()

@@ -52,6 +52,10 @@ impl LiveBitmap {
         LiveBitmap { words, doubts }
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.words[..]) + size_of_val(&self.doubts[..])
+    }
+
     /// Tells of the `wanted` places of a run.
     #[inline]
     pub fn look_up(&self, offsets: &[u32; RUN], wanted: u64) -> Fates {

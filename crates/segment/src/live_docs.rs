@@ -85,6 +85,10 @@ impl LiveDocs {
         LiveDocs { base, words, live, gone_by: 0.into(), doubts: doubts.into() }
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.words[..]) + self.live.heap_bytes() + self.doubts.lock().counts.len()
+    }
+
     /// Replaces `out` with `make(row, is_alive)` for each seq, taking any that may be doubtful to be alive. Returns the places
     /// and rows of those, or `None` if the epoch is too old for the live docs.
     #[inline]

@@ -77,7 +77,7 @@ pub use epochal_segment::time_limit::{OutOfTime, count_values, read_within};
 pub use epochal_segment::{
     BLOCK, Footprint, Recalled, RowArray, RowId, SUPERBLOCK, Soundness, Tally, check_file, letters::Letters,
 };
-pub use maintain::ByHand;
+pub use maintain::{ByHand, Merged, Shape};
 pub use read::rows_read;
 pub use read::{
     Companion, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, MAX_MERGED_POSTINGS, Numbers, OrdinalMap, Part,

@@ -509,7 +509,7 @@ impl Shared {
     }
 
     pub fn memory(&self) -> MemoryUse {
-        self.maintenance.assumed_memory.get().copied().unwrap_or_else(MemoryUse::now)
+        self.maintenance.assumed_memory.lock().unwrap_or_else(MemoryUse::now)
     }
 }
 

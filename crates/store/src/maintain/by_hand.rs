@@ -12,6 +12,32 @@ use std::sync::atomic::Ordering::Relaxed;
 #[derive(Clone)]
 pub struct ByHand(Store);
 
+/// What a store's checkpoint is like.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    /// Those of its files.
+    pub file_bytes: u64,
+    /// Those of them that are of dead rows, or debts.
+    pub garbage_bytes: u64,
+    /// What its segments keep in the heap for their rows and seqs.
+    pub heap_bytes: u64,
+    /// How many of them a search must ask for a term.
+    pub parts: u64,
+}
+
+/// What some merges have done.
+#[derive(Clone, Copy, Default)]
+pub struct Merged {
+    /// The versions whose postings they wrote.
+    pub listed_versions: u64,
+    /// Those whose rows they wrote.
+    pub copied_versions: u64,
+    /// All that they wrote.
+    pub written_bytes: u64,
+    /// The most that the store's files took meanwhile.
+    pub peak_bytes: u64,
+}
+
 impl ByHand {
     /// New segments are numbered from `first_segment` or above.
     pub fn new(store: Store, first_segment: u64) -> ByHand {
@@ -29,8 +55,25 @@ impl ByHand {
     /// store took four fifths of the memory. Garbage keeps its usual limit.
     pub fn spare_bytes(&self) {
         let total_bytes = (self.0.export().space().current_bytes / 4 * 5).max(16 << 30);
-        self.0.0.maintenance.assumed_memory.get_or_init(|| MemoryUse { total_bytes, used_bytes: 0 });
+        self.0.0.maintenance.assumed_memory.lock().get_or_insert(MemoryUse { total_bytes, used_bytes: 0 });
         self.0.0.maintenance.spares_bytes.store(true, Relaxed);
+    }
+
+    /// What its checkpoint is like.
+    pub fn shape(&self) -> Shape {
+        let checkpoint = self.0.0.state.read().checkpoint.clone();
+        let segments = || checkpoint.tables.values().flatten();
+        Shape {
+            file_bytes: self.0.export().space().current_bytes,
+            garbage_bytes: self.0.usage().tables.iter().map(|table| table.garbage_bytes).sum(),
+            heap_bytes: segments().map(|it| (it.segment.heap_bytes() + it.dead.heap_bytes()) as u64).sum(),
+            parts: segments().count() as u64,
+        }
+    }
+
+    /// What its merges have done since this was last asked.
+    pub fn take_merged(&self) -> Merged {
+        std::mem::take(&mut self.0.0.maintenance.merged_by_hand.lock())
     }
 
     /// Flushes one generation, if the horizon has passed any. Tells whether it had.
@@ -73,9 +116,9 @@ impl ByHand {
         claims.into_iter().map(|claim| move || self.run(vec![claim])).collect()
     }
 
-    /// Has it take the machine's memory to be this, unless it has been told before.
+    /// Has it take the machine's memory to be this.
     pub fn assume_memory(&self, memory: MemoryUse) {
-        self.0.0.maintenance.assumed_memory.get_or_init(|| memory);
+        *self.0.0.maintenance.assumed_memory.lock() = Some(memory);
     }
 
     /// Has an empty store number its words as another does, so that they can be [joined](Self::join) with that one first.
@@ -110,6 +153,14 @@ impl ByHand {
         if merged.is_empty() {
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk has no room for a merge"));
         }
+        let rows: u64 = merged.iter().map(|(_, segment)| u64::from(segment.rows.len())).sum();
+        let bytes: u64 = merged.iter().map(|(_, segment)| segment.bytes()).sum();
+        let mut all = store.maintenance.merged_by_hand.lock();
+        all.listed_versions += rows;
+        all.copied_versions += rows;
+        all.written_bytes += bytes;
+        all.peak_bytes = all.peak_bytes.max(self.0.export().space().current_bytes + bytes);
+        drop(all);
         store.read(|| store.commit_merges(merged))?
     }
 }

@@ -17,7 +17,7 @@ mod scrub;
 mod vocabularies;
 mod warming;
 
-pub use by_hand::ByHand;
+pub use by_hand::{ByHand, Merged, Shape};
 use epochal_segment::Breaks;
 pub use policy::{Candidate, Policy};
 
@@ -36,8 +36,8 @@ use loading::Traffic;
 use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, time::Duration};
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
@@ -70,7 +70,8 @@ pub struct Maintenance {
     pub is_by_hand: AtomicBool,
     /// See [`ByHand::spare_bytes`].
     spares_bytes: AtomicBool,
-    pub assumed_memory: OnceLock<MemoryUse>,
+    pub assumed_memory: Mutex<Option<MemoryUse>>,
+    merged_by_hand: Mutex<Merged>,
     pub traffic: Traffic,
     warming: warming::Warming,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
@@ -89,6 +90,7 @@ impl Maintenance {
             is_by_hand: Default::default(),
             spares_bytes: Default::default(),
             assumed_memory: Default::default(),
+            merged_by_hand: Default::default(),
             traffic: Default::default(),
             warming: Default::default(),
             borrowed_vocabularies: Default::default(),

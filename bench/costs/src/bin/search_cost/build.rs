@@ -6,7 +6,7 @@ use crate::meter::cpu_time;
 use crate::progress;
 use crate::stores::{self, Kept, NODE_MEMORY, Pace, Upkeep};
 use anyhow::Result;
-use epochal_model::{Quota, Seq};
+use epochal_model::Quota;
 use epochal_platform::Host;
 use epochal_store::ByHand;
 use rayon::prelude::*;
@@ -37,7 +37,7 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
         let open = |place| Kept::open(&host, runtime, place, memtable_bytes, range << 16);
         (0..feeder.stores()).map(open).collect::<Result<Vec<_>>>()
     };
-    let writes = |seqs: Range<Seq>| Vec::from_iter(seqs.map(|seq| Write { old: None, new: Some(load.version(seq)) }));
+    let writes = |places: Range<u64>| Vec::from_iter(places.map(|it| Write { old: None, new: Some(load.version(it)) }));
 
     // The first range learns how common the words are, and the others go by that.
     let learnt_from = (load.versions() / 2).min(MAX_LEARNT_FROM);
@@ -56,7 +56,7 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
         let [start, end] =
             [range - 1, range].map(|it| learnt_from + (load.versions() - learnt_from) * it / (count - 1));
         for first in (start..end).step_by(WRITES_AN_EPOCH) {
-            let feeds = [feeder.feeds(&writes(first..end.min(first + WRITES_AN_EPOCH as Seq)))?];
+            let feeds = [feeder.feeds(&writes(first..end.min(first + WRITES_AN_EPOCH as u64)))?];
             stores.iter_mut().try_for_each(|store| store.apply(&feeds, Pace::LOADING))?;
         }
         stores.iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;

@@ -3,7 +3,7 @@
 use epochal_model::Seq;
 use foldhash::HashMap;
 use referee::history::{self, Bulk, History, Outcome};
-use referee::{market::Market, random::Random, state::State};
+use referee::{ageing::Ageing, market::Market, random::Random, state::State};
 
 #[derive(Clone, Copy)]
 pub struct Version {
@@ -24,6 +24,8 @@ pub struct Write {
 pub struct Load {
     pub listings: u64,
     pub dead_one_in: u64,
+    /// If these are more than the versions, those have [thinned out](Ageing).
+    pub seqs: u64,
 }
 
 impl Load {
@@ -31,15 +33,20 @@ impl Load {
         self.listings + self.listings / (self.dead_one_in - 1)
     }
 
-    pub fn version(self, seq: Seq) -> Version {
-        let is_copy = (seq + 1).is_multiple_of(self.dead_one_in);
-        let id = if is_copy { Random::keyed(&[seq]).below(self.listings) } else { seq - seq / self.dead_one_in };
-        Version { seq, id, revision: 0 }
+    pub fn ageing(self) -> Ageing {
+        Ageing::new(self.versions(), self.seqs)
+    }
+
+    /// The one at a place among them.
+    pub fn version(self, place: u64) -> Version {
+        let is_copy = (place + 1).is_multiple_of(self.dead_one_in);
+        let id = if is_copy { Random::keyed(&[place]).below(self.listings) } else { place - place / self.dead_one_in };
+        Version { seq: self.ageing().seq(place), id, revision: 0 }
     }
 
     pub fn deaths(self) -> impl Iterator<Item = Write> {
         let copies = (self.dead_one_in - 1..self.versions()).step_by(self.dead_one_in as usize);
-        copies.map(move |seq| Write { old: Some(self.version(seq)), new: None })
+        copies.map(move |place| Write { old: Some(self.version(place)), new: None })
     }
 }
 
@@ -63,8 +70,9 @@ impl Edits {
             let claims =
                 Vec::from_iter(claims.map(|it| history::Write { outcome: Outcome::Acknowledged(epoch), ..it }));
             let write = |&history::Write { id, before, after, .. }: &history::Write| {
-                let seq = load.versions() + edits.versions.len() as Seq;
-                let old_seq = seqs.insert(id, seq).unwrap_or(id + id / (load.dead_one_in - 1));
+                let seq = load.ageing().seqs + edits.versions.len() as Seq;
+                let old_seq =
+                    seqs.insert(id, seq).unwrap_or_else(|| load.version(id + id / (load.dead_one_in - 1)).seq);
                 let new = after.map(|revision| Version { seq, id, revision });
                 edits.versions.extend(new);
                 Write { old: before.map(|revision| Version { seq: old_seq, id, revision }), new }
@@ -76,6 +84,8 @@ impl Edits {
     }
 
     pub fn version(&self, seq: Seq) -> Version {
-        seq.checked_sub(self.load.versions()).map_or_else(|| self.load.version(seq), |it| self.versions[it as usize])
+        let ageing = self.load.ageing();
+        seq.checked_sub(ageing.seqs)
+            .map_or_else(|| self.load.version(ageing.place(seq)), |it| self.versions[it as usize])
     }
 }

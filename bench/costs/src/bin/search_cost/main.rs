@@ -65,6 +65,9 @@ struct Options {
     /// One of so many versions in the loaded segments is dead.
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(2..))]
     dead_one_in: u64,
+    /// Spread the load over so many seqs, as edits would in time. Twelve hours of the peak make 7.5 for each listing.
+    #[arg(long, default_value_t = 0)]
+    seqs: u64,
     /// Compare so many answers with a scan of the generator.
     #[arg(long, default_value_t = 400)]
     check: usize,
@@ -95,6 +98,9 @@ struct Options {
     /// Merge as on a machine that is nearly full, which makes lean segments.
     #[arg(long)]
     tight: bool,
+    /// Give each group so many GB of memory, which then limits its merges and its garbage. A node at 400 million has 20.9.
+    #[arg(long, requires = "tight")]
+    memory: Option<f64>,
 }
 
 fn main() -> Result<()> {
@@ -104,6 +110,7 @@ fn main() -> Result<()> {
 fn measure(options: &Options) -> Result<()> {
     progress("began");
     stores::IS_TIGHT.store(options.tight, std::sync::atomic::Ordering::Relaxed);
+    stores::MEMORY.store(options.memory.map_or(0, |it| (it * 1e9) as u64), std::sync::atomic::Ordering::Relaxed);
     let workload = Workload::read(&options.workload)?;
     let shop = options.shop.as_deref().map(Workload::read).transpose()?.and_then(|it| it.searches.shop);
     ensure!(shop.is_some() == options.shop.is_some(), "the workload of --shop has no [shop]");
@@ -125,7 +132,7 @@ fn measure(options: &Options) -> Result<()> {
         std::fs::create_dir_all(&options.directory)?;
         std::fs::write(path, epochal_compat::encode(index))?;
     }
-    let load = Load { listings: options.listings, dead_one_in: options.dead_one_in };
+    let load = Load { listings: options.listings, dead_one_in: options.dead_one_in, seqs: options.seqs };
     let schedule = Schedule::new(options, market, options.searches * u64::from(options.groups) / groups.len() as u64);
     let edits = &Edits::new(market, load, schedule.epochs(), schedule.edits_an_epoch);
     let run = Run { options, runtime: runtime.handle(), market, index, load, edits, schedule, shop };
@@ -151,6 +158,8 @@ fn groups_that_take_turns_give_the_answers_of_a_scan() {
     let directory = tempfile::tempdir().unwrap();
     let options =
         "--listings 20000 --groups 3 --all --at-once 2 --searches 300 --edits 3000 --edit-rate 100 --flush-mb 0";
-    let arguments = ["search_cost", directory.path().to_str().unwrap()].into_iter().chain(options.split(' '));
-    measure(&Options::parse_from(arguments)).unwrap();
+    for seqs in ["0", "1500000"] {
+        let arguments = ["search_cost", directory.path().to_str().unwrap(), "--seqs", seqs];
+        measure(&Options::parse_from(arguments.into_iter().chain(options.split(' ')))).unwrap();
+    }
 }

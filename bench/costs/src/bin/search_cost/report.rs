@@ -6,7 +6,7 @@ use crate::stores::{Kept, Upkeep};
 use crate::turn::Run;
 use anyhow::{Result, ensure};
 use epochal_model::Found;
-use epochal_store::Footprint;
+use epochal_store::{Footprint, Merged, Shape};
 use referee::check::{Check, exact, oracle::Collection};
 use referee::{history::Sample, market::Market, wire};
 use std::collections::BTreeMap;
@@ -47,7 +47,10 @@ pub struct Results {
     bytes: u64,
     garbage_bytes: u64,
     row_bytes: u64,
+    heap_bytes: u64,
     footprint: Footprint,
+    /// Each store's [history](Kept::history).
+    histories: Vec<Vec<(Shape, Merged)>>,
 }
 
 impl Results {
@@ -72,6 +75,8 @@ impl Results {
             self.bytes += table.bytes;
             self.garbage_bytes += table.garbage_bytes;
         }
+        self.heap_bytes += kept.jobs.shape().heap_bytes;
+        self.histories.push(kept.history.clone());
         let export = store.export();
         let rows = export.files().iter().filter(|(name, _)| name.ends_with(".rows"));
         self.row_bytes += rows.map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
@@ -176,10 +181,11 @@ impl Results {
     fn print_stores(&self, run: &Run) {
         let for_a_listing = |bytes: u64| bytes as f64 * self.scale(run) / run.load.listings as f64;
         println!(
-            "Bytes a listing, all groups: {:.0} = lists {:.0} + rows {:.0}; {:.0}% garbage, {:.0} segments",
+            "Bytes a listing, all groups: {:.0} = lists {:.0} + rows {:.0}; heap {:.1}; {:.0}% garbage, {:.0} segments",
             for_a_listing(self.bytes),
             for_a_listing(self.bytes - self.row_bytes),
             for_a_listing(self.row_bytes),
+            for_a_listing(self.heap_bytes),
             100.0 * self.garbage_bytes as f64 / self.bytes as f64,
             self.segments as f64 / self.stores as f64,
         );
@@ -202,6 +208,38 @@ impl Results {
             self.editing.feed_bytes as f64 * self.scale(run) / edits as f64,
             self.editing.flushes,
             self.editing.merges,
+        );
+        self.print_steady_state(run, edits);
+    }
+
+    /// The first half of the edits is left out, since it still shows how the load was merged.
+    fn print_steady_state(&self, run: &Run, edits: u64) {
+        const MIN_FLUSHES: usize = 20;
+        let halves = Vec::from_iter(self.histories.iter().map(|history| &history[history.len() / 2..]));
+        if halves.iter().any(|half| half.len() < MIN_FLUSHES) {
+            return;
+        }
+        let mean = |figure: &dyn Fn(&Shape, &Merged) -> u64| {
+            let of_store = |half: &&[(Shape, Merged)]| {
+                half.iter().map(|(shape, merged)| figure(shape, merged)).sum::<u64>() as f64 / half.len() as f64
+            };
+            halves.iter().map(of_store).sum::<f64>() / halves.len() as f64
+        };
+        let peaks = halves.iter().flat_map(|half| half.iter().map(|it| it.0.file_bytes.max(it.1.peak_bytes)).max());
+        let (bytes, peak) = (mean(&|it, _| it.file_bytes), peaks.sum::<u64>() as f64 / halves.len() as f64);
+        let edits_a_flush = edits as f64 * self.stores as f64 / self.editing.flushes as f64;
+        println!(
+            "In their second half: versions merged for an edit {:.2} in lists and {:.2} in rows, bytes {:.0}; {:.1} parts for a term",
+            mean(&|_, it| it.listed_versions) / edits_a_flush,
+            mean(&|_, it| it.copied_versions) / edits_a_flush,
+            mean(&|_, it| it.written_bytes) / edits_a_flush * f64::from(run.options.groups),
+            mean(&|it, _| it.parts),
+        );
+        println!(
+            "A group had {:.1} MB with {:.1}% garbage, and at its peak {:.1}% more",
+            bytes / 1e6,
+            100.0 * mean(&|it, _| it.garbage_bytes) / bytes,
+            100.0 * (peak / bytes - 1.0),
         );
     }
 

@@ -6,10 +6,10 @@ use crate::meter::cpu_time;
 use anyhow::Result;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, EpochHead, IndexId};
-use epochal_platform::Host;
-use epochal_store::{ByHand, Options, Store};
+use epochal_platform::{Host, paging::MemoryUse};
+use epochal_store::{ByHand, Merged, Options, Shape, Store};
 use rayon::prelude::*;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{sync::mpsc, thread, time::Duration};
 use tokio::runtime::Handle;
 
@@ -20,6 +20,10 @@ const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 
 /// Whether all stores merge as on a machine that is nearly full.
 pub static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+/// The bytes of memory that each store takes itself to have, unless this is 0.
+pub static MEMORY: AtomicU64 = AtomicU64::new(0);
+/// What a node's heap takes of that, beside what its segments keep there.
+const SHARE_FOR_THE_HEAP: f64 = 0.07;
 
 /// How log time and the horizon go on with each epoch.
 #[derive(Clone, Copy)]
@@ -64,6 +68,8 @@ pub struct Kept {
     pub upkeep: Upkeep,
     /// Whether it merges as it goes. What is loaded is merged afterwards, in parallel.
     pub merges: bool,
+    /// After each flush: what it was like once its merges were done, and what those did.
+    pub history: Vec<(Shape, Merged)>,
     /// Among [`Feeds::changes`].
     place: usize,
 }
@@ -83,7 +89,18 @@ impl Kept {
         if IS_TIGHT.load(Relaxed) {
             jobs.spare_bytes();
         }
-        Ok(Kept { jobs, upkeep: Upkeep::default(), merges: false, place })
+        let kept = Kept { jobs, upkeep: Upkeep::default(), merges: false, history: Vec::new(), place };
+        kept.note_memory();
+        Ok(kept)
+    }
+
+    fn note_memory(&self) {
+        let total_bytes = MEMORY.load(Relaxed);
+        if total_bytes > 0 {
+            let Shape { file_bytes, heap_bytes, .. } = self.jobs.shape();
+            let used_bytes = file_bytes + heap_bytes + (SHARE_FOR_THE_HEAP * total_bytes as f64) as u64;
+            self.jobs.assume_memory(MemoryUse { total_bytes, used_bytes });
+        }
     }
 
     /// Applies an epoch, and then does all the jobs that are due. So each run has the same segments at the same epochs.
@@ -109,8 +126,13 @@ impl Kept {
         }
         let flushed = cpu_time();
         self.upkeep.flushing += flushed - applied;
-        while self.merges && self.upkeep.flushes > flushes && self.jobs.merge()? {
-            self.upkeep.merges += 1;
+        if self.merges && self.upkeep.flushes > flushes {
+            self.note_memory();
+            while self.jobs.merge()? {
+                self.upkeep.merges += 1;
+                self.note_memory();
+            }
+            self.history.push((self.jobs.shape(), self.jobs.take_merged()));
         }
         self.upkeep.merging += cpu_time() - flushed;
         Ok(())

@@ -106,8 +106,8 @@ impl Run<'_> {
     fn prepare(&self, path: &Path, feeder: &Feeder, results: &mut Results) -> Result<()> {
         let loaded = self.options.directory.join(self.name(feeder));
         let label = loaded.join("contents");
-        let (corpus, searches) =
-            (format!("{:?} {}\n", self.market.workload, self.load.dead_one_in), self.schedule.searches);
+        let Load { dead_one_in, seqs, .. } = self.load;
+        let (corpus, searches) = (format!("{:?} {dead_one_in} {seqs}\n", self.market.workload), self.schedule.searches);
         let serves = |found: &str| found.strip_prefix(&corpus).and_then(|most| most.parse().ok()) >= Some(searches);
         match fs::read_to_string(&label).ok().filter(|_| self.options.keep) {
             Some(found) => ensure!(serves(&found), "{} was built for other options", loaded.display()),
