@@ -1,0 +1,48 @@
+# Runs and slabs: merging a large table a range of terms at a time
+
+> **In short.** A large merge writes only lists, commits them a *slab* at a time, and leaves the rows where they are. It then needs next to no room, so that room can hold garbage, and one *run* can have the lists of nearly
+> the whole table. This is the design. It has not been built yet.
+
+**The problem.** At 400 million listings a group merges 11.7 versions for each edit. A large merge keeps its sources until it ends, so 12% of the memory must stay free, and only 3% is left for garbage. For the same reason no segment
+may be large, and a search pays about 10 µs for each of 20. Also, ranks and live docs take 5.4 bits for every seq, alive or not, so a group grows by 2 GB in twelve hours of the peak.
+
+## The instrument
+
+`search_cost --seqs N` and `referee load --seqs N` spread a load over N seqs, as edits would have left it. Half of the peak's edits fall evenly, so the share of a stretch that is still alive falls off exponentially with its age.
+Twelve hours make 7.5 seqs for a listing. On a cluster the gaps are made by updates of documents that do not exist, which take a seq and leave nothing. They come at the end of each slice, so the rows lie in clumps of some dozens.
+
+`--memory` gives each group a share of memory like a full node's. Without it a table of 40 million listings may have 27% of garbage and merges of half its size, which says nothing of the true size.
+
+## The options
+
+| | Room that a merge needs | Parts for a term | Why, or why not |
+| --- | --- | --- | --- |
+| Today's segments, with 10% of garbage | 8% | 21 | It merges 5.0 versions, but does not fit. |
+| Smaller segments | 2% | Over 50 | Each costs every search 10 µs. |
+| Slabs that each have their own rows | None | 6 | A version has postings in 3.8 slabs, so rows would take 3.8 times the room. |
+| Whole segments, whose lists are committed in slabs | The rows of the merge, which are 30% of it | 14, within 3% of room | No reader changes, but both sets of rows are in use until the end. |
+| Each slab with a base and young runs of its own | None | 6 to 7 | Some 500 runs, each with its own quantiles, ordinals and tables between those. Each search would meet them cold. |
+| **One run for all of a merge's slabs** | 2% | 7 to 9 | **Chosen.** Its slabs share one set of quantiles and ordinals. |
+| Postings that name rows, and not seqs | | | They would not age at all, but rows and lists could never be merged apart, and every probe would need a rank. |
+
+## The design
+
+- A **segment** has the rows of a range of seqs. A flush or a small merge also gives it lists of its own, as before.
+- A **run** has the lists of several neighbouring segments, in **slabs**, which are files for ranges of terms. Its *header* says what its lists' codes and bounds stand for.
+- A **sweep** writes a run from older ones. Each slab is committed by itself, and the sources' slabs go as it passes them. Terms before its cursor are read from the new run, and the others from the sources.
+- A sweep for the sake of garbage takes its next step only when the table has too much. So the size stays level.
+- The segments of a run are merged by themselves, without any list. A posting of a dead row may then have no row.
+- The columns that have codes get one dictionary for the run. Other keyword columns keep their segments' dictionaries, since one for the run could be as large as the table.
+
+A fluid model of the peak's edits at 400 million listings chose the policy.
+
+| Runs allowed | The largest sweep, of the table | Garbage | Versions merged: lists, rows | Mean GB | Peak over that | Parts for a term |
+| --: | --: | --: | --- | --: | --: | --: |
+| 8 | 0.3 | 10% | 6.9, 7.4 | 16.0 | 2.5% | 9.4 |
+| 8 | 0.5 | 10% | 5.5, 5.6 | 15.9 | 2.6% | 9.0 |
+| 10 | 0.5 | 10% | 4.5, 4.6 | 15.9 | 3.3% | 10.3 |
+| 8 | All | 10% | 4.3, 4.4 | 15.5 | 3.1% | 8.8 |
+| 8 | All | 7% | 6.5, 6.6 | 15.4 | 3.1% | 8.2 |
+| 6 | All | 10% | 5.0, 5.2 | 15.5 | 3.4% | 6.6 |
+
+So a sweep should have no limit on its size.
