@@ -1,6 +1,6 @@
 //! What it costs to check a long run at the peak, without a cluster: makes up a history, and times the checks.
 //!
-//!     cargo run --release -p referee --example check_cost -- [SECONDS]
+//!     cargo run --release -p referee --example check_cost -- [SECONDS [WORKLOAD [LISTINGS]]]
 //!
 //! The sampled answers are empty, so the oracle does all of its work and then finds them wrong.
 
@@ -11,6 +11,7 @@ use referee::market::Market;
 use referee::read_back::thin_out;
 use referee::state::State;
 use referee::stats::Stats;
+use referee::workload::Workload;
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -21,7 +22,12 @@ const SAMPLES: u64 = 2160;
 
 fn main() -> anyhow::Result<()> {
     let seconds: u64 = std::env::args().nth(1).map_or(Ok(1800), |text| text.parse())?;
-    let market = Market { workload: toml::from_str(include_str!("../workloads/peak.toml"))? };
+    let mut workload = match std::env::args().nth(2) {
+        Some(path) => Workload::read(path.as_ref())?,
+        None => toml::from_str(include_str!("../workloads/peak.toml"))?,
+    };
+    workload.listings = std::env::args().nth(3).map_or(Ok(workload.listings), |text| text.parse())?;
+    let market = Market { workload };
     let state = State::new(&market, 0);
     let history = timed("making it up", || make_up(&market, &state, seconds));
     println!("{} searches, {} edits", history.reads.len(), history.writes().count());
@@ -49,7 +55,10 @@ fn make_up(market: &Market, state: &State, seconds: u64) -> History {
         Bulk { trip: trip(due), writes, dropped: 0 }
     };
     let end = seconds * SECOND;
-    let sample = |n| Sample { search: market.search(n), epoch: n * end / SAMPLES / EPOCH, answer: Vec::new() };
+    let sample = |n| {
+        let (search, dress) = referee::shop::dress(market, market.search(n), n);
+        Sample { search, dress, epoch: n * end / SAMPLES / EPOCH, answer: Vec::new() }
+    };
     History {
         end,
         reads: (0..seconds * SEARCHES_A_SECOND).into_par_iter().map(read).collect(),

@@ -3,7 +3,7 @@
 use crate::check::{self, Check, exact, oracle::Collection};
 use crate::history::{History, Sample};
 use crate::target::{Target, concurrently};
-use crate::{read_back, wire};
+use crate::{read_back, shop};
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -55,13 +55,14 @@ pub fn audit(target: &mut Target, options: &Options) -> Result<bool> {
 }
 
 fn ask(target: &Target, n: u64) -> Result<Sample> {
-    let search = target.market.search(n);
-    let mut request = target.request("POST", "/_search", wire::search_body(&target.market, &search));
+    let (search, dress) = shop::dress(&target.market, target.market.search(n), n);
+    let mut request = target.request("POST", "/_search", shop::body(&target.market, &search, dress.as_ref()));
     if target.options.peer {
         // By default the peer scores, and picks its top categories, shard by shard.
-        let every_category = format!(r#""shard_size":{},"field""#, target.market.workload.corpus.categories.max(10));
-        request.body = request.body.replace(r#""field""#, &every_category);
+        let every_category =
+            format!(r#""terms":{{"shard_size":{},"field""#, target.market.workload.corpus.categories.max(10));
+        request.body = request.body.replace(r#""terms":{"field""#, &every_category);
         request = request.with("search_type=dfs_query_then_fetch&allow_partial_search_results=false");
     }
-    Ok(Sample { search, epoch: 0, answer: serde_json::to_vec(&target.insist::<Value>(&request)?)? })
+    Ok(Sample { search, dress, epoch: 0, answer: serde_json::to_vec(&target.insist::<Value>(&request)?)? })
 }

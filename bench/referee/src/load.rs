@@ -23,6 +23,9 @@ pub struct Options {
     /// More index settings, as a JSON object.
     #[arg(long, default_value = "{}")]
     settings: String,
+    /// More options of the title's mapping, as a JSON object, such as {"index_phrases": true}.
+    #[arg(long)]
+    title_options: Option<String>,
     // Off, since it destroys data. Give it to load a test cluster again. There is no gain to measure, and no journal
     // entry.
     /// Delete the index first, if it exists.
@@ -103,7 +106,13 @@ fn create_index(target: &Target, options: &Options) -> Result<()> {
         // If this fails, other than for want of an index, so does the creation.
         let _ = target.next_node().call(&target.request("DELETE", "", ""), target.patience());
     }
-    let body = format!(r#"{{"settings":{},"mappings":{}}}"#, Value::Object(settings), wire::MAPPINGS);
+    let mut mappings = wire::mappings(&target.market);
+    if let Some(more) = &options.title_options {
+        let mut title: Map<String, Value> = serde_json::from_str(more).context("--title-options")?;
+        title.insert("type".into(), "text".into());
+        mappings = mappings.replacen(r#"{"type": "text"}"#, &Value::Object(title).to_string(), 1);
+    }
+    let body = format!(r#"{{"settings":{},"mappings":{mappings}}}"#, Value::Object(settings));
     target
         .insist::<Value>(&target.request("PUT", "", body))
         .context("creating the index (--replace deletes an old one)")?;

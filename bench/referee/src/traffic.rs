@@ -9,6 +9,7 @@ use crate::market::Search;
 use crate::random::Random;
 use crate::run::{Isolation, Options, micros};
 use crate::sale::Sale;
+use crate::shop::Dress;
 use crate::state::State;
 use crate::target::Target;
 use crate::{shop, wire};
@@ -243,17 +244,17 @@ impl Traffic<'_> {
         let pit: Value = target.insist(&target.request("POST", &open, "")).map_err(|e| eprintln!("{e:#}")).ok()?;
         let opened = self.now();
         let epoch = pit["epoch"].as_u64()?;
-        let searches: Vec<Search> = (0..PINNED_SEARCHES).map(|_| self.next_search()).collect();
+        let searches: Vec<_> = (0..PINNED_SEARCHES).map(|_| self.next_search()).collect();
         let mut log = History::default();
         for due in (1..=PINNED_ROUNDS).map(|round| opened + span * round / PINNED_ROUNDS) {
             self.sleep_until(due);
-            for search in searches.iter().take_while(|_| self.now() < opened + span + 10 * SECOND) {
-                let body = wire::search_body(&target.market, search);
+            for (search, dress) in searches.iter().take_while(|_| self.now() < opened + span + 10 * SECOND) {
+                let body = shop::body(&target.market, search, dress.as_ref());
                 let body = format!(r#"{{"pit":{},{}"#, json!({"id": pit["pit_id"]}), &body[1..]);
                 let mut trip = Trip { node: log.reads.len() % target.nodes.len(), due, ..Trip::default() };
                 let response = self.call(&mut trip, &Request::new("POST", "/_search", body));
                 let result = wire::snapshot(response, false).map(|(snapshot, answer)| {
-                    log.samples.push(Sample { search: search.clone(), epoch, answer });
+                    log.samples.push(Sample { search: search.clone(), dress: dress.clone(), epoch, answer });
                     snapshot
                 });
                 log.reads.push(Read { trip, session, ask: Ask::Pinned(epoch), result });
@@ -264,18 +265,11 @@ impl Traffic<'_> {
         Some(log)
     }
 
-    fn next_search(&self) -> Search {
-        self.search_at(self.next_number())
-    }
-
-    fn next_number(&self) -> u64 {
-        self.state.header.next_search.fetch_add(1, Relaxed) + u64::from(self.options.part) * SEARCHES_PER_PART
-    }
-
-    fn search_at(&self, n: u64) -> Search {
+    fn next_search(&self) -> (Search, Option<Dress>) {
+        let n = self.state.header.next_search.fetch_add(1, Relaxed) + u64::from(self.options.part) * SEARCHES_PER_PART;
         let mut search = self.target.market.search(n);
         search.tags.extend(self.open_sale().and_then(|sale| sale.filter(n)));
-        search
+        shop::dress(&self.target.market, search, n)
     }
 
     fn next_write(&self) -> Write {
@@ -299,15 +293,9 @@ impl Traffic<'_> {
 
     /// `token` is the session's `min_epoch`, if it passes one.
     fn search(&self, mut trip: Trip, session: u32, token: &mut Option<u64>) -> Read {
-        let market = &self.target.market;
-        let number = self.next_number();
-        let search = self.search_at(number);
+        let (search, dress) = self.next_search();
         let ask = token.map_or(Ask::Fresh, Ask::MinEpoch);
-        let shop = market.workload.searches.shop.as_ref().filter(|_| !search.words.is_empty());
-        let body = match shop {
-            Some(shop) => shop::search_body(market, shop, &search, number),
-            None => wire::search_body(market, &search),
-        };
+        let body = shop::body(&self.target.market, &search, dress.as_ref());
         let path = token.map_or("/_search".into(), |epoch| format!("/_search?min_epoch={epoch}"));
         let request = self.target.request("POST", &path, body);
         let result =
@@ -319,9 +307,7 @@ impl Traffic<'_> {
                     false if trip.done < self.troubled_until.load(Relaxed) => troubled,
                     false => calm,
                 };
-                if shop.is_none() {
-                    reservoir.offer(Sample { search, epoch: snapshot.epoch, answer }, self.options.check);
-                }
+                reservoir.offer(Sample { search, dress, epoch: snapshot.epoch, answer }, self.options.check);
                 snapshot
             });
         Read { trip, session, ask, result }

@@ -2,7 +2,7 @@
 
 use crate::history::{Failure, Outcome, Snapshot, Write};
 use crate::http::{Request, Response};
-use crate::market::{EditKind, Listing, Market, Search, Sort, Word};
+use crate::market::{Details, EditKind, Listing, Market, Search, Sort, Word};
 use crate::sale;
 use crate::target::Target;
 use serde::Deserialize;
@@ -15,6 +15,17 @@ pub const MAPPINGS: &str = r#"{"properties": {
     "category": {"type": "keyword"}, "seller": {"type": "keyword", "doc_values": false},
     "price": {"type": "integer"}, "rank": {"type": "integer"}, "listed_at": {"type": "long"},
     "rev": {"type": "integer", "index": false, "doc_values": false}}}"#;
+
+/// Those of a workload. With details, sellers are counted and collapsed by.
+pub fn mappings(market: &Market) -> String {
+    let details = r#""seller": {"type": "keyword"}, "brand": {"type": "text"}, "description": {"type": "text"},
+    "maker": {"type": "keyword"}, "colour": {"type": "keyword"}, "material": {"type": "keyword"},
+    "style": {"type": "keyword"}, "size": {"type": "keyword"}"#;
+    match market.workload.corpus.details {
+        true => MAPPINGS.replace(r#""seller": {"type": "keyword", "doc_values": false}"#, details),
+        false => MAPPINGS.into(),
+    }
+}
 
 pub fn text(market: &Market, words: &[Word]) -> String {
     spell(words, " ", |word, out| market.spell_word(word, out))
@@ -45,7 +56,20 @@ fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> 
 
 /// The same, of a listing that is at hand.
 pub fn fields_of(market: &Market, listing: Listing, rev: u32, kind: EditKind) -> String {
-    let title = || format!(r#""title":"{}""#, text(market, &listing.title));
+    let title = || match &listing.details {
+        None => format!(r#""title":"{}""#, text(market, &listing.title)),
+        Some(it) => {
+            format!(r#""title":"{}","description":"{}""#, text(market, &listing.title), text(market, &it.description))
+        }
+    };
+    let details = || {
+        let Details { brand, colour, material, style, size, .. } = listing.details.as_ref()?;
+        Some(format!(
+            ",\"brand\":\"{}\",\"maker\":\"b{brand}\",\"colour\":\"k{colour}\",\"material\":\"m{material}\",\
+             \"style\":\"y{style}\",\"size\":\"z{size}\"",
+            text(market, &[*brand])
+        ))
+    };
     let tags = || format!(r#""tags":[{}]"#, tags(market, &listing.tags));
     let Listing { category, seller, price, rank, listed_at, .. } = listing;
     match kind {
@@ -55,9 +79,10 @@ pub fn fields_of(market: &Market, listing: Listing, rev: u32, kind: EditKind) ->
         EditKind::Tags => format!(r#"{{{},"rev":{rev}}}"#, tags()),
         EditKind::Relist | EditKind::Delete => format!(
             "{{{},{},\"category\":\"c{category}\",\"seller\":\"s{seller}\",\"price\":{price},\"rank\":{rank},\
-             \"listed_at\":{listed_at},\"rev\":{rev}}}",
+             \"listed_at\":{listed_at},\"rev\":{rev}{}}}",
             title(),
-            tags()
+            tags(),
+            details().unwrap_or_default()
         ),
     }
 }

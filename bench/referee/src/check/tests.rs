@@ -94,7 +94,7 @@ fn check(broken: &[&str], spoil: impl FnOnce(&mut Case)) {
     spoil(&mut case);
     let search = Search { words: vec![WORD], tags: vec![], sort: Sort::Rank, ..case.market.search(0) };
     let search = Search { without_tag: None, category: None, price: None, from: 0, facet: false, ..search };
-    case.history.samples.push(Sample { search, epoch: 11, answer: case.answer.to_string().into() });
+    case.history.samples.push(Sample { search, dress: None, epoch: 11, answer: case.answer.to_string().into() });
     let mut checks = during_traffic(&case.history, &case.isolated);
     checks.extend(after_read_back(&case.market, &case.history));
     checks.retain(|check| check.violations > 0);

@@ -1,5 +1,7 @@
 //! Runs the binary against a stand-in server: first a correct one, then one with each bug.
 
+mod naive;
+mod shop;
 mod stand_in;
 
 use stand_in::{Quirk, Server};
@@ -18,9 +20,13 @@ struct Bench {
 impl Bench {
     /// A small, loaded index with few categories, so that most searches have matches.
     fn new(quirk: Quirk, per_request: i64) -> Self {
+        Bench::of(include_str!("../../workloads/peak.toml"), 1000, quirk, per_request)
+    }
+
+    fn of(workload: &str, listings: u64, quirk: Quirk, per_request: i64) -> Self {
         let (server, urls) = Server::start();
         let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(urls[0].rsplit(':').next().unwrap());
-        let mut workload: toml::Value = toml::from_str(include_str!("../../workloads/peak.toml")).unwrap();
+        let mut workload: toml::Value = toml::from_str(workload).unwrap();
         workload["corpus"]["categories"] = 15.into();
         workload["edits"]["per_request"] = per_request.into();
         workload["edits"]["kinds"]["delete"] = 15.into();
@@ -30,7 +36,7 @@ impl Bench {
         std::fs::create_dir_all(&folder).unwrap();
         std::fs::write(folder.join("workload.toml"), toml::to_string(&workload).unwrap()).unwrap();
         let bench = Bench { server, urls, folder };
-        bench.expect("load --listings 1000 --batch 100", 0, "loaded 1000 listings");
+        bench.expect(&format!("load --listings {listings} --batch 100"), 0, &format!("loaded {listings} listings"));
         bench.server.set(quirk);
         bench
     }
@@ -73,6 +79,17 @@ fn correct_server_passes_runs_beside_the_probe_and_an_audit() {
     });
     bench.expect("audit --searches 300", 0, "ok     exact answer: 300 examined");
     bench.expect("audit --seed 99", 2, "other listings, seed or workload");
+}
+
+#[test]
+fn a_shops_searches_are_checked_by_every_command() {
+    let bench = Bench::of(include_str!("../../workloads/natural.toml"), 200, Quirk::None, 5);
+    bench.expect("run --rate 20 --seconds 2 --check 20", 0, "ok     exact answer: 20 examined");
+    bench.expect("audit --searches 30", 0, "ok     exact answer: 30 examined");
+    let kinds = format!("kinds --kinds typo --searches 40 --edit-rate 100 --pids {}", std::process::id());
+    bench.expect(&kinds, 0, "ok     exact answer: 80 examined");
+    bench.server.set(Quirk::CountsSwapsTwice);
+    bench.expect("kinds --kinds typo --searches 100", 1, "BROKEN exact answer");
 }
 
 #[test]

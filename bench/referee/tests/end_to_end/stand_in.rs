@@ -1,6 +1,7 @@
 //! A naive server for docs/api.md: one lock, every version kept, searches by brute force.
 //! It shares no code with the referee. Each request that writes is an epoch.
 
+use crate::naive::search;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Quirk {
     None,
     /// Within the contract: refuses some requests, and leaves some outcomes unknown.
@@ -29,10 +30,32 @@ pub enum Quirk {
     /// Applies only the first item of some bulks, and gives a 504.
     TearsBulks,
     IgnoresPin,
+    /// A typo does not stand for the words that its epoch has brought.
+    MissesNewWords,
+    /// Words that its epoch has taken away still count towards `max_expansions`.
+    KeepsDeadWords,
+    /// It stands for the words of the newest epoch, as if a word list had been rebuilt under a pin.
+    SpellsByNewestWords,
+    /// Of equally near words, the last in the alphabet are kept.
+    CutsExpansionsWrongly,
+    WeighsSpellingsApart,
+    CountsSwapsTwice,
+    /// A prefix does not find the word that it is all of.
+    NeedsAnotherLetter,
+    TakesPhrasesInAnyOrder,
+    KeepsExactLengths,
+    AddsUpFields,
+    IgnoresFunctionFilters,
+    FiltersFacetsByPostFilter,
+    CountsBeforePostFilter,
+    /// A band of prices has those below it too.
+    IgnoresLowerEnds,
+    /// Only neighbouring hits are collapsed.
+    CollapsesRuns,
 }
 
 /// By id: (epoch, source or null), oldest first.
-type Versions = BTreeMap<String, Vec<(u64, Value)>>;
+pub type Versions = BTreeMap<String, Vec<(u64, Value)>>;
 
 pub struct Server {
     store: RwLock<(u64, Versions)>,
@@ -209,74 +232,10 @@ fn bulk(lines: &[Value]) -> Vec<(&str, &str, &Value)> {
     writes
 }
 
-fn at<'a>(versions: &'a Versions, id: &str, epoch: u64) -> Option<&'a (u64, Value)> {
+pub fn at<'a>(versions: &'a Versions, id: &str, epoch: u64) -> Option<&'a (u64, Value)> {
     versions.get(id)?.iter().rfind(|version| version.0 <= epoch).filter(|version| !version.1.is_null())
 }
 
-fn list(value: &Value) -> &[Value] {
+pub fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], |items| items)
-}
-
-fn words(text: &Value) -> impl Iterator<Item = &str> {
-    text.as_str().unwrap_or("").split_whitespace()
-}
-
-fn holds(query: &Value, doc: &Value) -> bool {
-    let (kind, clause) = query.as_object().unwrap().iter().next().unwrap();
-    let (field, wanted) = clause.as_object().unwrap().iter().next().unwrap();
-    let value = &doc[field];
-    let all = |part| list(&clause[part]).iter();
-    let present = |word| words(value).any(|other| other == word);
-    match kind.as_str() {
-        "bool" => all("must").chain(all("filter")).all(|q| holds(q, doc)) && !all("must_not").any(|q| holds(q, doc)),
-        "term" => value == wanted || list(value).contains(wanted),
-        "range" => wanted["gte"].as_u64() <= value.as_u64() && value.as_u64() <= wanted["lte"].as_u64(),
-        _ if wanted["operator"] == "and" => words(&wanted["query"]).all(present),
-        _ => words(&wanted["query"]).any(present),
-    }
-}
-
-fn bm25<'a>(query: &'a Value, titles: Vec<&Value>) -> impl Fn(&Value) -> f64 + 'a {
-    let count = titles.len() as f64;
-    let mean_length = titles.iter().map(|title| words(title).count()).sum::<usize>() as f64 / count;
-    let holders = |word| titles.iter().filter(|title| words(title).any(|other| other == word)).count() as f64;
-    let weights: Vec<_> = words(query).map(|word| (word, ((count + 1.0) / (holders(word) + 0.5)).ln())).collect();
-    move |title| {
-        let damping = 0.3 + 0.9 * words(title).count() as f64 / mean_length;
-        let frequency = |word| words(title).filter(|&other| other == word).count() as f64;
-        weights.iter().map(|&(word, weight)| weight * (1.0 - damping / (frequency(word) + damping))).sum()
-    }
-}
-
-fn search(versions: &Versions, epoch: u64, body: &Value, quirk: Quirk) -> Value {
-    let live: Vec<_> = versions.keys().filter_map(|id| Some((id, &at(versions, id, epoch)?.1))).collect();
-    let counted: Vec<&Value> = match quirk {
-        Quirk::ScoresWithDeadVersions => versions.values().flatten().map(|version| &version.1).collect(),
-        _ => live.iter().map(|found| found.1).collect(),
-    };
-    let sort = body["sort"][0].as_object().and_then(|sort| sort.iter().next());
-    let titles = counted.iter().map(|doc| &doc["title"]).filter(|title| title.is_string() && sort.is_none());
-    let score = bm25(&body["query"]["bool"]["must"][0]["match"]["title"]["query"], titles.collect());
-    let value = |doc: &Value| sort.map_or_else(|| score(&doc["title"]), |(field, _)| doc[field].as_f64().unwrap());
-    let mut found: Vec<_> = live.iter().filter(|found| holds(&body["query"], found.1)).collect();
-    found.sort_by(|a, b| value(b.1).total_cmp(&value(a.1)));
-    if sort.is_some_and(|(_, order)| order == "asc") {
-        found.reverse();
-    }
-
-    let number = |name: &str, default| body[name].as_u64().unwrap_or(default) as usize;
-    let hits = found.iter().skip(number("from", 0)).take(number("size", 10)).map(|&&(id, doc)| {
-        let source = if quirk == Quirk::ReturnsNewestSource { &versions[id].last().unwrap().1 } else { doc };
-        json!({"_id": id, "_source": source, "_score": value(doc), "sort": [value(doc)]})
-    });
-    let limit = number("track_total_hits", 10_000);
-    let total = json!({"value": found.len().min(limit), "relation": if found.len() > limit { "gte" } else { "eq" }});
-    let mut categories = BTreeMap::new();
-    found.iter().for_each(|found| *categories.entry(found.1["category"].as_str()).or_insert(0) += 1);
-    let mut categories: Vec<(_, usize)> = categories.into_iter().collect();
-    categories.sort_by_key(|bucket| std::cmp::Reverse(bucket.1));
-    let buckets: Vec<_> = categories.iter().take(10).map(|(key, n)| json!({"key": key, "doc_count": n})).collect();
-    let others: usize = categories.iter().skip(10).map(|bucket| bucket.1).sum();
-    json!({"timed_out": false, "_shards": {"failed": 0}, "hits": {"total": total, "hits": hits.collect::<Vec<_>>()},
-           "aggregations": {"categories": {"buckets": buckets, "sum_other_doc_count": others}}})
 }

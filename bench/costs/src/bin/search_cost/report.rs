@@ -92,7 +92,7 @@ impl Results {
         let sample = |(&number, cost): (&u64, &Cost)| {
             let search = market.search(number);
             let answer = searches::render(market, &search, &cost.found, |seq| edits.version(seq));
-            Sample { search, epoch: cost.epoch, answer }
+            Sample { search, dress: None, epoch: cost.epoch, answer }
         };
         let samples = Vec::from_iter(chosen.take(options.check).map(sample));
         exact::check(&Collection::new(market, &edits.history), &samples, true)

@@ -12,7 +12,8 @@ use serde_json::Value as Json;
 /// The kind of a search that has some word, and what the API has the engine run for it.
 pub fn dress(market: &Market, index: &Index, shop: &Shop, number: u64) -> Result<(&'static str, Vec<Search>)> {
     let search = market.search(number);
-    let text = referee::shop::search_body(market, shop, &search, number);
+    let (dressed, dress) = referee::shop::dress_as(market, shop, None, search.clone(), number);
+    let text = referee::shop::body(market, &dressed, dress.as_ref());
     let body: Json = serde_json::from_str(&text)?;
     let compile = |query: &Json| {
         let json = json_tree::build(query.to_string().as_bytes(), Meter::unlimited());
