@@ -44,6 +44,7 @@ mod status;
 mod template;
 mod term;
 mod variety;
+mod vector;
 mod weight;
 mod wildcard;
 mod write;

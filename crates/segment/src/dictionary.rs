@@ -3,7 +3,7 @@
 //! ```text
 //! body  = (list* zero* page)* (start and end of a page)* slot*
 //! page  = (bytes since its first list) count entry*            16 entries, but for the last page
-//! entry = front-coded-bytes shape list-size? feature-bytes?    see `codec`
+//! entry = front-coded-bytes shape list-size? (feature-bytes | zero attachment-bytes)?    see `codec`
 //! list-size = bytes of its list, above a bit for each optional part that it has
 //! ```
 //!
@@ -55,6 +55,7 @@ struct ListParts {
 /// The flags of format 3, and those of format 4.
 const OLD_FLAGS: u32 = 2;
 const FLAGS: u32 = Contents::BITS + 1;
+/// With no bytes of features, it stands for attachments. No list has both, and none had those before cluster version 10.
 const HAS_FEATURES: u64 = 1 << Contents::BITS;
 
 pub struct Dictionary {
@@ -310,12 +311,12 @@ impl Page {
         self.next_list += (list >> self.flags) as usize;
         let flags = list & ((1 << self.flags) - 1);
         let feature_bytes = if flags & HAS_FEATURES != 0 { reader.varint()? as usize } else { 0 };
+        let mut payload = Contents::from_bits(flags);
+        if flags & HAS_FEATURES != 0 && feature_bytes == 0 {
+            payload.attachment_bytes = reader.varint()? as u16;
+        }
         self.at = bytes.len() - reader.0.len();
-        Some((
-            shared,
-            rest,
-            Entry { shape, start, end: self.next_list, payload: Contents::from_bits(flags), feature_bytes },
-        ))
+        Some((shared, rest, Entry { shape, start, end: self.next_list, payload, feature_bytes }))
     }
 
     /// Finds a term without rebuilding those before it.
@@ -444,12 +445,16 @@ impl<'a> DictionaryWriter<'a> {
         shape.put(&mut self.entries);
         match shape {
             Shape::List { len: 1.., .. } => {
-                let flags = payload.to_bits() | if feature_bytes > 0 { HAS_FEATURES } else { 0 };
+                let has_attachments = payload.attachment_bytes > 0;
+                let flags = payload.to_bits() | if feature_bytes > 0 || has_attachments { HAS_FEATURES } else { 0 };
                 let shift = if self.out.format >= Format::V4 { FLAGS } else { OLD_FLAGS };
                 assert!(flags >> shift == 0, "the format has room for the list's parts");
                 put_varint(&mut self.entries, list_bytes << shift | flags);
                 if feature_bytes > 0 {
                     put_varint(&mut self.entries, feature_bytes as u64);
+                } else if has_attachments {
+                    self.entries.push(0);
+                    put_varint(&mut self.entries, payload.attachment_bytes.into());
                 }
             }
             Shape::List { net: ..0, .. } => {

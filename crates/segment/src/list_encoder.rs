@@ -23,6 +23,8 @@ pub struct Stretch<'a> {
     pub rows: &'a [RowId],
     /// Those past the end are full.
     pub signatures: &'a [u64],
+    /// One after another, if they have any.
+    pub attachments: &'a [u8],
 }
 
 /// For one list after another. It holds one list at a time, compressed.
@@ -61,7 +63,7 @@ impl<'a> ListEncoder<'a> {
             Column { cells, of_blocks: Vec::new(), of_superblocks: Vec::new(), extremes }
         };
         let plans = std::array::from_fn(|plan| {
-            let contents = Contents { is_long: plan & 1 != 0, has_values: plan & 2 != 0, has_signatures: false };
+            let contents = Contents { is_long: plan & 1 != 0, has_values: plan & 2 != 0, ..Contents::default() };
             let bounded = rows.columns().enumerate().filter(|(_, cells)| plan & 4 != 0 && cells.layout.bounded);
             let mut places = Vec::from_iter(payload.columns_of(contents).chain(bounded.map(|(place, _)| place)));
             places.sort_unstable();
@@ -87,7 +89,7 @@ impl<'a> ListEncoder<'a> {
     pub fn put_short(&mut self, contents: Contents, list: Stretch<'_>, out: &mut Vec<u8>) {
         if contents != Contents::default() {
             self.read_block(contents, false, &list.rows[..list.offsets.len()]);
-            self.payload.end_superblock(contents, list.offsets.len(), list.signatures, out);
+            self.payload.end_superblock(contents, list, out);
         }
         block::put(out, None, list.offsets, list.frequencies);
     }
@@ -104,7 +106,7 @@ impl<'a> ListEncoder<'a> {
             let highest = frequencies.iter().copied().fold(1, u32::max);
             self.highest_frequencies.push(highest.try_into().unwrap_or(u8::MAX));
         }
-        self.payload.end_superblock(contents, postings.offsets.len(), postings.signatures, out);
+        self.payload.end_superblock(contents, postings, out);
     }
 
     /// Appends all that follows the payload of such a list, but for its features.

@@ -34,11 +34,14 @@ pub struct ListWriter<'a> {
     pub features: FeatureWriter,
     min_featured_postings: usize,
     queue: Vec<Queued>,
-    /// The features and the long terms of those.
+    /// The attachments, the features and the long terms of those.
     queued_bytes: Vec<u8>,
     /// Their postings, and from `start` on those of the present list that have not been encoded.
     postings: Postings,
     start: usize,
+    /// The attachments of those, and the bytes of each.
+    attachments: Vec<u8>,
+    attachment_bytes: u16,
     /// How many of its postings have been, and with what payload.
     encoded: usize,
     contents: Contents,
@@ -74,6 +77,7 @@ impl Postings {
             frequencies: &self.frequencies[start..end],
             rows: &self.rows[start..],
             signatures: self.signatures.get(start..end.min(self.signatures.len())).unwrap_or_default(),
+            attachments: &[],
         }
     }
 
@@ -97,6 +101,8 @@ impl<'a> ListWriter<'a> {
             queued_bytes: Vec::new(),
             postings: Postings::default(),
             start: 0,
+            attachments: Vec::new(),
+            attachment_bytes: 0,
             encoded: 0,
             contents: Contents::default(),
             head: Head::default(),
@@ -107,7 +113,7 @@ impl<'a> ListWriter<'a> {
     /// Starts the list of the next term, which need be given only if it is not whole in its head.
     #[inline]
     pub fn begin(&mut self, head: Head, term: &[u8]) {
-        self.head = head;
+        (self.head, self.attachment_bytes) = (head, 0);
         if !head.is_whole() {
             term.clone_into(&mut self.long_term);
         }
@@ -143,6 +149,14 @@ impl<'a> ListWriter<'a> {
         signatures.push(signature);
     }
 
+    /// Gives their attachments to the next of the postings that were [found](Self::found), one after another and of so many
+    /// bytes each. Either all of a list's postings get one, or none does.
+    #[inline]
+    pub fn attach(&mut self, attachments: &[u8], each_bytes: u16) {
+        self.attachments.extend_from_slice(attachments);
+        self.attachment_bytes = each_bytes;
+    }
+
     /// Ends the list.
     #[inline]
     pub fn end(&mut self, net: i64) -> io::Result<()> {
@@ -160,6 +174,10 @@ impl<'a> ListWriter<'a> {
             rows.for_each(|&row| prefetch_record(self.rows, row));
         }
         let bytes = &mut self.queued_bytes;
+        assert_eq!(self.attachments.len(), len * usize::from(contents.attachment_bytes), "all or none have one");
+        if contents.attachment_bytes > 0 {
+            bytes.append(&mut self.attachments);
+        }
         let before = bytes.len();
         self.features.finish(bytes);
         let feature_bytes = (bytes.len() - before) as u32;
@@ -197,13 +215,16 @@ impl<'a> ListWriter<'a> {
             is_mostly_known: self.features.is_mostly_known(),
             postings,
             signatures: self.postings.stretch(self.start..self.start + postings).signatures,
+            attachment_bytes: self.attachment_bytes,
         })
     }
 
     fn write_queue(&mut self) -> io::Result<()> {
         let (mut start, mut bytes) = (0, &self.queued_bytes[..]);
         for Queued { head, net, contents, len, feature_bytes, term_bytes } in self.queue.drain(..) {
-            let list = self.postings.stretch(start..start + len as usize);
+            let attachments;
+            (attachments, bytes) = bytes.split_at(len as usize * usize::from(contents.attachment_bytes));
+            let list = Stretch { attachments, ..self.postings.stretch(start..start + len as usize) };
             start += len as usize;
             let (features, long_term) = bytes[..(feature_bytes + term_bytes) as usize].split_at(feature_bytes as usize);
             bytes = &bytes[features.len() + long_term.len()..];
@@ -230,7 +251,10 @@ impl<'a> ListWriter<'a> {
             self.contents = self.choose();
         }
         let len = self.postings.offsets.len().min(SUPERBLOCK * BLOCK);
-        self.encoder.add_superblock(self.contents, self.postings.stretch(0..len), &mut self.dictionary.out.buffer);
+        let attachments = self.attachments.drain(..len * usize::from(self.contents.attachment_bytes));
+        let stretch = Stretch { attachments: attachments.as_slice(), ..self.postings.stretch(0..len) };
+        self.encoder.add_superblock(self.contents, stretch, &mut self.dictionary.out.buffer);
+        drop(attachments);
         self.postings.remove_first(len);
         self.encoded += len;
         self.dictionary.out.drain()

@@ -39,7 +39,7 @@ impl<'a> SegmentTerms<'a> {
         }
     }
 
-    /// For a list of one block, without signatures.
+    /// For a list of one block, without signatures or attachments.
     #[inline]
     fn offer_short(&mut self, list: List<'a>, is_alone: bool, out: &mut ListWriter<'_>) -> io::Result<()> {
         let SegmentTerms { cursor, stream, decoded, frequencies, features, .. } = self;
@@ -89,8 +89,13 @@ impl<'a> SegmentTerms<'a> {
         let SegmentTerms { stream, decoded, frequencies, signatures, features, .. } = self;
         signatures.clear();
         list.payload().append_signatures(first / SUPERBLOCK, signatures);
+        let attachment_bytes = list.payload().contents.attachment_bytes;
         // For the postings from a place in the list on.
         let mut accompany = |out: &mut ListWriter<'_>, place: usize| {
+            if attachment_bytes > 0 {
+                let places = Vec::from_iter(out.found.origins().map(|origin| (place + origin) as u32));
+                list.payload().read_attachments(&places, |run| out.attach(run, attachment_bytes));
+            }
             if let Some(signatures) = signatures.get(place % (SUPERBLOCK * BLOCK)..).filter(|it| !it.is_empty()) {
                 (0..out.found.len).for_each(|found| out.sign(found, signatures[usize::from(out.found.origins[found])]));
             }
@@ -152,9 +157,15 @@ impl SourceTerms for SegmentTerms<'_> {
         if let Shape::One { posting, .. } = self.cursor.entry.shape {
             return out.offer(self.segment.rows.seq_of_posting(posting), &[0], &[]);
         }
+        let payload = self.cursor.entry.payload;
         match List::new(&self.segment.rows, &self.segment.dictionary.file, self.cursor.entry) {
             None => Ok(()),
-            Some(list) if list.len > BLOCK || self.cursor.entry.payload.has_signatures || list.rows.is_vast() => {
+            Some(list)
+                if list.len > BLOCK
+                    || payload.has_signatures
+                    || payload.attachment_bytes > 0
+                    || list.rows.is_vast() =>
+            {
                 self.offer_any(list, out)
             }
             Some(list) => self.offer_short(list, is_alone, out),

@@ -4,15 +4,18 @@
 //! only the lists that are likely to drive a search have one, and only long ones have all of it:
 //!
 //! ```text
-//! short payload = (signature:u64*)? record*
+//! short payload = (signature:u64*)? attachment* record*
 //! long payload  = superblock*
-//! superblock    = (signature plane)*64? (mark plane)* codes* record*
+//! superblock    = (signature plane)*64? (mark plane)* codes* attachment* record*
 //! plane         = (one bit of each of a block's postings:u128)*
 //! codes         = (one column's code for each posting, padded to whole blocks)
 //! ```
 //!
 //! Planes are bit slices: to test three bits of 4,096 signatures is to read three planes of 512 bytes. Marks,
 //! [`codes`](super::codes) and a [covering](super::covered) list's records are copies of what the rows have. A signature is kept nowhere else.
+//!
+//! Nor is an *attachment*, which is some bytes that a posting was given. Those of one list are equally long, and like codes they are
+//! padded to whole blocks in a long payload.
 
 use super::lines::Lines;
 use super::packing::CodeBits;
@@ -23,6 +26,8 @@ use crate::{BLOCK, Mask, SUPERBLOCK};
 pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 /// As many as there are marks. A segment has planes only up to the highest that is in use.
 const MAX_MARK_PLANES: usize = 32;
+/// The cache misses of attachments are started so many runs before they are read.
+const RUNS_AHEAD: usize = 8;
 
 /// What one list's payload has.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -31,6 +36,8 @@ pub struct Contents {
     pub is_long: bool,
     /// Whether it has records. Not before format 4.
     pub has_values: bool,
+    /// For each posting. It is not among the [bits](Self::to_bits).
+    pub attachment_bytes: u16,
 }
 
 impl Contents {
@@ -42,7 +49,12 @@ impl Contents {
 
     #[inline]
     pub fn from_bits(bits: u64) -> Contents {
-        Contents { has_signatures: bits & 1 != 0, is_long: bits & 2 != 0, has_values: bits & 4 != 0 }
+        Contents {
+            has_signatures: bits & 1 != 0,
+            is_long: bits & 2 != 0,
+            has_values: bits & 4 != 0,
+            attachment_bytes: 0,
+        }
     }
 }
 
@@ -101,7 +113,9 @@ impl Payload<'_> {
     #[inline]
     pub fn bytes(&self) -> usize {
         if !self.contents.is_long {
-            return self.short_signature_bytes() + self.record_bytes(self.postings);
+            return self.short_signature_bytes()
+                + self.attachment_bytes(self.postings)
+                + self.record_bytes(self.postings);
         }
         let blocks = self.postings.div_ceil(BLOCK);
         blocks * self.bytes_per_block() - self.record_bytes(blocks * BLOCK) + self.record_bytes(self.postings)
@@ -165,17 +179,46 @@ impl Payload<'_> {
             Contents { is_long: true, .. } => {
                 Some(self.stride(self.bytes_per_block() - self.record_bytes(BLOCK), bits))
             }
-            _ => Some(Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, bits) }),
+            _ => {
+                let before = self.short_signature_bytes() + self.attachment_bytes(self.postings);
+                Some(Stride { start: self.start + before, ..self.stride(0, bits) })
+            }
+        }
+    }
+
+    /// Shows the attachments of some ascending places, a run of neighbours at a time.
+    pub fn read_attachments(&self, places: &[u32], mut each: impl FnMut(&[u8])) {
+        let width = usize::from(self.contents.attachment_bytes);
+        let stride = match self.contents.is_long {
+            true => self.stride(self.plane_bytes() + BLOCK * self.rows.code_bytes, 8 * width),
+            false => Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, 8 * width) },
+        };
+        let start_of = |place: u32| stride.first_bit(place) / 8;
+        let mut buffer = Vec::new();
+        let runs = || places.chunk_by(|&a, &b| b == a + 1 && !(b as usize).is_multiple_of(BLOCK));
+        let mut ahead = runs().skip(RUNS_AHEAD);
+        for run in runs() {
+            ahead.next().inspect(|later| self.file.prefetch(start_of(later[0]), 2));
+            let start = start_of(run[0]);
+            each(&self.file.read_into(start..start + run.len() * width, &mut buffer)[..run.len() * width]);
         }
     }
 
     /// Its bytes, by what they are for.
-    pub fn footprint(&self) -> [(&'static str, usize); 4] {
+    pub fn footprint(&self) -> [(&'static str, usize); 5] {
         let padded = if self.contents.is_long { self.postings.next_multiple_of(BLOCK) } else { 0 };
         let marks = padded * mark_planes(self.rows) / 8;
         let codes = padded * self.rows.code_bytes;
         let values = self.record_bytes(self.postings);
-        [("signatures", self.bytes() - marks - codes - values), ("marks", marks), ("codes", codes), ("values", values)]
+        let attachments = self.attachment_bytes(padded.max(self.postings));
+        let signatures = self.bytes() - marks - codes - values - attachments;
+        [
+            ("signatures", signatures),
+            ("marks", marks),
+            ("codes", codes),
+            ("values", values),
+            ("attachments", attachments),
+        ]
     }
 
     #[inline]
@@ -211,13 +254,18 @@ impl Payload<'_> {
     }
 
     #[inline]
+    fn attachment_bytes(&self, postings: usize) -> usize {
+        postings * usize::from(self.contents.attachment_bytes)
+    }
+
+    #[inline]
     fn record_bits(&self) -> usize {
         if self.contents.has_values { self.rows.covered.record(self.contents.is_long).bits } else { 0 }
     }
 
     #[inline]
     fn bytes_per_block(&self) -> usize {
-        self.plane_bytes() + BLOCK * self.rows.code_bytes + self.record_bytes(BLOCK)
+        self.plane_bytes() + BLOCK * self.rows.code_bytes + self.attachment_bytes(BLOCK) + self.record_bytes(BLOCK)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::codes::Coder;
 use super::file::Format;
+use super::list_encoder::Stretch;
 use super::payload::{Contents, SIGNATURE_PLANES, mark_planes, transposed};
 use super::rows::{Cells, Field, Layout, Rows};
 use super::{SourceColumn, Style};
@@ -52,6 +53,7 @@ pub struct Outlook<'t> {
     pub postings: usize,
     /// Theirs, but those past the end are full.
     pub signatures: &'t [u64],
+    pub attachment_bytes: u16,
 }
 
 impl<'a> PayloadWriter<'a> {
@@ -90,7 +92,15 @@ impl<'a> PayloadWriter<'a> {
     }
 
     #[inline]
-    pub fn choose(&self, Outlook { term, is_mostly_known, postings: len, signatures }: Outlook) -> Contents {
+    pub fn choose(
+        &self,
+        Outlook { term, is_mostly_known, postings: len, signatures, attachment_bytes }: Outlook,
+    ) -> Contents {
+        if attachment_bytes > 0 {
+            // It is scanned for those, with filters.
+            let is_long = len >= self.min_long_covering_postings.min(SUPERBLOCK * BLOCK);
+            return Contents { has_signatures: false, is_long, has_values: true, attachment_bytes };
+        }
         let useful = signatures.iter().filter(|&&signature| signature != Signature::FULL.0).count();
         let is_rare = len < self.min_long_postings.min(self.rows.len() as usize / MAX_ROWS_PER_SIGNATURE);
         let has_signatures = !is_rare && 2 * useful >= len;
@@ -100,7 +110,7 @@ impl<'a> PayloadWriter<'a> {
             true => len >= self.min_long_covering_postings,
             false => len >= self.min_long_postings && (has_signatures || self.drives_often(term, true)),
         };
-        Contents { has_signatures, is_long, has_values }
+        Contents { has_signatures, is_long, has_values, attachment_bytes }
     }
 
     /// A listing has one category, and is once among all documents. It has dozens of tags, whose lists do without.
@@ -168,9 +178,10 @@ impl<'a> PayloadWriter<'a> {
         self.records.truncate(start + bytes);
     }
 
-    /// Appends the payload of a superblock of so many postings. Signatures past the end are full.
+    /// Appends the payload of a superblock.
     #[inline]
-    pub fn end_superblock(&mut self, contents: Contents, postings: usize, signatures: &[u64], out: &mut Vec<u8>) {
+    pub fn end_superblock(&mut self, contents: Contents, stretch: Stretch<'_>, out: &mut Vec<u8>) {
+        let (postings, Stretch { signatures, attachments, .. }) = (stretch.offsets.len(), stretch);
         let signatures = signatures.iter().copied().chain(std::iter::repeat(Signature::FULL.0));
         let signatures = signatures.take(if contents.has_signatures { postings } else { 0 });
         if contents.is_long {
@@ -192,8 +203,11 @@ impl<'a> PayloadWriter<'a> {
                 codes.resize(codes.len() / postings * padded, 0);
                 out.append(codes);
             }
+            out.extend_from_slice(attachments);
+            out.resize(out.len() + (padded - postings) * usize::from(contents.attachment_bytes), 0);
         } else {
             signatures.for_each(|signature| out.extend(signature.to_le_bytes()));
+            out.extend_from_slice(attachments);
         }
         out.append(&mut self.records);
     }

@@ -295,14 +295,16 @@ impl Store {
     pub fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Unreadable> {
         self.0.maintenance.traffic.note_read();
         let state = self.0.state.read();
-        let table = if self.damage().is_some() {
+        let of_vectors = Some(index.vectors()).filter(|_| !self.0.options.searched && index.is_of_documents());
+        let (table, vectors) = if self.damage().is_some() {
             return Err(Unreadable::Damaged);
         } else if epoch > state.applied.0 {
             return Err(Unreadable::NotYet);
         } else if epoch >= state.checkpoint.epoch {
             let table = state.tables.get(&index).cloned();
+            let vectors = of_vectors.and_then(|it| state.tables.get(&it).cloned());
             drop(state);
-            table.unwrap_or_default()
+            (table.unwrap_or_default(), vectors)
         } else {
             let pinned = state
                 .pinned_snapshots
@@ -311,10 +313,19 @@ impl Store {
                 .filter(|_| state.pins.contains(&epoch))
                 .map(|it| it.1.clone());
             drop(state);
-            self.read(|| pinned?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
+            let table = |index| pinned.as_ref()?.table(index, epoch);
+            let vectors = || of_vectors.and_then(table).filter(|it| !it.segments.is_empty());
+            let both = self.read(|| Some((table(index)?, vectors())));
+            both.map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
         table.segments.iter().for_each(|settled| settled.segment.rows.allow_copies(&self.0.allowance_for_copies));
-        self.read(|| Snapshot::new(table, epoch, self.0.allowance.clone())).map_err(|_| Unreadable::Damaged)
+        let of = |table| Snapshot::new(table, epoch, self.0.allowance.clone());
+        let both = || {
+            let mut snapshot = of(table);
+            snapshot.vectors = vectors.map(|table| of(table).into());
+            snapshot
+        };
+        self.read(both).map_err(|_| Unreadable::Damaged)
     }
 
     /// The files of the last checkpoint and of the pins before it.
@@ -441,6 +452,8 @@ impl Store {
         let Options { memtable_bytes, memtable_age, .. } = self.0.options;
         let active = &mut writer.active;
         active.dropped.extend(&head.dropped);
+        let has_vectors = |index: &&IndexId| index.is_of_documents() && writer.next_seqs.contains_key(&index.vectors());
+        active.dropped.extend(head.dropped.iter().filter(has_vectors).map(|index| index.vectors()));
         let idle = active.bytes == 0 && active.dropped.is_empty();
         let due = writer.active_since + memtable_age.saturating_mul(if idle { IDLE_AGES } else { 1 });
         let freeze = active.bytes >= memtable_bytes || head.time >= due;

@@ -40,7 +40,7 @@ fn of_table(index: IndexId, segments: &[Settled]) -> TableUsage {
         (segment.bytes().saturating_sub(segment.debt_bytes()) as f64 * dead_share) as u64 + segment.debt_bytes()
     };
     TableUsage {
-        index,
+        index: index.owner(),
         segments: segments.len() as u64,
         bytes: segments.iter().map(|settled| settled.segment.bytes()).sum(),
         garbage_bytes: segments.iter().map(garbage).sum(),

@@ -4,7 +4,7 @@
 //! pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) terms count column* blobs texts?  or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) terms count column* blobs (texts attached*)?  or nothing at all
 //! terms    = count:u32 term*                                    in order; but in [`FEED`], see `striped`
 //! seqs     = count (distance from the previous)*
 //! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
@@ -16,18 +16,21 @@
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
 //! texts    = count length* bytes                                see `companions`; from [`WITH_TEXTS`] on
+//! attached = field bytes-of-each seqs(the rows) bytes            from cluster version 10
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
 //! differs between the groups. The rest follows them, and is the same bytes for all: changes with that one row and no terms,
 //! which have [`WIDE_ROW`] in place of the version.
 
+mod attachments;
 mod columns;
 mod mentions;
 mod striped;
 mod terms;
 mod varints;
 
+pub use attachments::FieldAttachments;
 use epochal_segment::companions::TextChanges;
 pub use striped::STRIPES;
 pub use terms::{Posting, TermChanges};
@@ -72,6 +75,7 @@ pub struct ChangeWriter {
     blob_lengths: Vec<usize>,
     blobs: Vec<u8>,
     texts: TextChanges<'static>,
+    attachments: Vec<FieldAttachments>,
 }
 
 impl ChangeWriter {
@@ -81,7 +85,7 @@ impl ChangeWriter {
         ChangeWriter { seqs, kills, terms: Mentions::with_capacity(terms), ..ChangeWriter::default() }
     }
 
-    /// Starts a row, to which the next eight methods add. Seqs ascend.
+    /// Starts a row, to which the next nine methods add. Seqs ascend.
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
         self.seqs.push(seq);
@@ -133,6 +137,13 @@ impl ChangeWriter {
         bytes.len()
     }
 
+    /// Gives some bytes to the row's posting in a field, for [`Postings::attachments`](crate::Postings::attachments). All of
+    /// the field's postings must get equally many, and none a signature or companions.
+    pub fn attach(&mut self, field: FieldId, bytes: &[u8]) {
+        let row = self.current();
+        attachments::add(&mut self.attachments, field, row.into(), bytes);
+    }
+
     /// Appends to the row's blob.
     pub fn blob(&mut self, bytes: &[u8]) {
         let row = self.current() as usize;
@@ -174,7 +185,7 @@ impl ChangeWriter {
 
     /// The changes, for [`Store::apply`](crate::Store::apply). No changes take no bytes.
     pub fn finish(self) -> Bytes {
-        let version = if self.texts.bytes() > 0 { WITH_TEXTS } else { VERSION };
+        let version = if self.texts.bytes() > 0 || !self.attachments.is_empty() { WITH_TEXTS } else { VERSION };
         self.finish_as(version)
     }
 
@@ -212,6 +223,7 @@ impl ChangeWriter {
         out.extend_from_slice(&self.blobs);
         if version >= WITH_TEXTS {
             self.texts.put(&mut out);
+            attachments::put(&self.attachments, &mut out);
         }
         out.into()
     }
@@ -279,6 +291,7 @@ pub struct Changes<'a> {
     /// By row. Those past the end are empty.
     pub blobs: Vec<Bytes>,
     pub texts: TextChanges<'a>,
+    pub attachments: Vec<FieldAttachments>,
     /// Each with the place of its row. Those ascend.
     pub wide_rows: Vec<(usize, Arc<WideRow>)>,
 }
@@ -354,6 +367,7 @@ impl<'a> Changes<'a> {
         }
         if whole[0] >= WITH_TEXTS {
             self.texts = TextChanges::read(reader, self.seqs.len())?;
+            self.attachments = attachments::read(reader, rows)?;
         }
         Some(())
     }

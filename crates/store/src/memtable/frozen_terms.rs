@@ -3,6 +3,7 @@
 //! In the order of the terms, their entries, lists and rows are all over memory. So terms are read in batches, whose cache
 //! misses overlap.
 
+use super::attachments::Attachments;
 use super::stripes::{AllStripes, TermPlace};
 use super::{Contents, is_repeated, offset};
 use super::{dictionary, terms::Terms};
@@ -29,6 +30,8 @@ pub struct FrozenTerms<'a> {
     place: usize,
     /// That of the last term that was read, its rows' signatures, and whether it has hosts.
     field: (Option<FieldId>, Option<&'a Column>, bool),
+    /// Those of that field.
+    attachments: Option<&'a Attachments>,
     offsets: [u32; BLOCK],
     frequencies: Vec<u32>,
 }
@@ -41,6 +44,7 @@ struct Entry<'a> {
     list: &'a [u32],
     signatures: Option<&'a Column>,
     host: Option<Host>,
+    attachments: Option<&'a Attachments>,
 }
 
 impl<'a> FrozenTerms<'a> {
@@ -58,6 +62,7 @@ impl<'a> FrozenTerms<'a> {
             batch: Vec::new(),
             place: 0,
             field: (None, None, false),
+            attachments: None,
             offsets: [0; _],
             frequencies: Vec::new(),
         }
@@ -79,12 +84,14 @@ impl<'a> FrozenTerms<'a> {
                 let column = field.and_then(|field| self.contents.column(ColumnKey::Signatures(field.column())));
                 let has_hosts = field.zip(self.numbered).is_some_and(|(field, it)| it.has_hosts_in(field));
                 self.field = (field, column.map(|place| self.contents.column_at(place)), has_hosts);
+                self.attachments = field.and_then(|field| self.contents.attachments(field));
             }
             if self.field.2 && !list.is_empty() {
                 hosts.push(self.batch.len());
             }
             let head = terms.dictionary.head_of(term);
-            self.batch.push(Entry { terms, term, text, head, list, signatures: self.field.1, host: None });
+            let (signatures, attachments) = (self.field.1, self.attachments);
+            self.batch.push(Entry { terms, term, text, head, list, signatures, host: None, attachments });
         }
         if let Some(numbered) = self.numbered.filter(|_| !hosts.is_empty()) {
             let found = numbered.hosts(hosts.iter().map(|&place| self.batch[place].text));
@@ -134,7 +141,7 @@ impl SourceTerms for FrozenTerms<'_> {
 
     #[inline]
     fn offer(&mut self, base: Seq, _: bool, list: &mut ListWriter<'_>) -> io::Result<()> {
-        let Entry { terms, term, signatures, host, .. } = self.batch[self.place];
+        let Entry { terms, term, signatures, host, attachments, .. } = self.batch[self.place];
         if let Some(numbered) = self.numbered.filter(|_| signatures.is_some()) {
             self.prefetch_words(numbered, base, list);
         }
@@ -149,6 +156,11 @@ impl SourceTerms for FrozenTerms<'_> {
                 self.frequencies.extend(block.iter().map(|&posting| terms.frequency(term.id(), posting)));
             }
             list.offer(base, &self.offsets[..block.len()], &self.frequencies)?;
+            if let Some(attachments) = attachments {
+                let mut kept = Vec::new();
+                attachments.append(list.found.origins().map(|origin| self.offsets[origin]), &mut kept);
+                list.attach(&kept, attachments.each_bytes);
+            }
 
             // Only a posting that does not know its words needs a signature.
             let sign = |list: &mut ListWriter<'_>, place: usize| {

@@ -7,6 +7,7 @@
 //! All that it holds gets a checksum as it comes in. Reads verify it, and so does the
 //! flush, which would otherwise give a flipped bit a good checksum, and a place in every later copy of the replica.
 
+mod attachments;
 pub mod column_cache;
 mod dictionary;
 mod flush;
@@ -27,9 +28,10 @@ use crate::RowId;
 use crate::changes::Changes;
 use crate::column_places::ColumnPlaces;
 use crate::threads::Threads;
+use attachments::Attachments;
 use bytes::Bytes;
 use column_cache::ColumnCache;
-use epochal_model::{Epoch, Seq, Signature};
+use epochal_model::{Epoch, FieldId, Seq, Signature};
 use epochal_segment::checked::Checked;
 use epochal_segment::codec::enlarged;
 use epochal_segment::column::{Column, ColumnKey};
@@ -62,6 +64,7 @@ pub struct Contents {
     pub ranks: RankWords,
     pub deletes: Deletes,
     pub texts: Texts,
+    attachments: Vec<Attachments>,
     columns: Vec<Column>,
     places: ColumnPlaces,
     /// If it has one, it has no other row, and never gets any. Its columns have the places after those above.
@@ -245,6 +248,10 @@ impl Contents {
         self.wide_row.as_ref().map_or(&[], |row| &row.columns)
     }
 
+    pub fn attachments(&self, field: FieldId) -> Option<&Attachments> {
+        self.attachments.iter().find(|it| it.field == field)
+    }
+
     pub fn blob(&self, row: RowId) -> Blob {
         self.blobs.get(row as usize).cloned().unwrap_or_default()
     }
@@ -269,6 +276,13 @@ impl Contents {
         }
         self.deletes.grow(self.ranks.rows);
         self.texts.extend(first, &changes.texts, rows.clone());
+        for new in &changes.attachments {
+            let place = self.attachments.iter().position(|it| it.field == new.field).unwrap_or_else(|| {
+                self.attachments.push(Attachments::new(new));
+                self.attachments.len() - 1
+            });
+            self.attachments[place].extend(new, &rows, &changes.seqs, base);
+        }
         for change in &changes.columns {
             let known = self.places.find_or_note(self.columns.iter().map(|column| column.key), change.key);
             let place = known.unwrap_or(self.columns.len());
@@ -315,6 +329,7 @@ impl Contents {
         let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
         let columns: usize = self.all_columns().map(Column::bytes).sum();
         let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;
-        rows + columns + blobs + self.texts.memory() + size_of_val(&self.extents[..])
+        let attachments: usize = self.attachments.iter().map(Attachments::bytes).sum();
+        rows + columns + blobs + attachments + self.texts.memory() + size_of_val(&self.extents[..])
     }
 }

@@ -53,17 +53,32 @@ pub struct Snapshot {
     allowance: Arc<Allowance>,
     found: lookup::Found,
     lent: union::Lent,
+    pub(crate) vectors: Option<Box<Snapshot>>,
 }
 
 impl Snapshot {
     pub(crate) fn new(table: Arc<Table>, epoch: Epoch, allowance: Arc<Allowance>) -> Snapshot {
         let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
-        Snapshot { table, epoch, extents, allowance, found: Default::default(), lent: Default::default() }
+        Snapshot {
+            table,
+            epoch,
+            extents,
+            allowance,
+            found: Default::default(),
+            lent: Default::default(),
+            vectors: None,
+        }
     }
 
     /// The epoch shown.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The index's [table of vectors](epochal_model::IndexId::vectors) at the same epoch, if the store has one.
+    #[inline]
+    pub fn vectors(&self) -> Option<&Snapshot> {
+        self.vectors.as_deref()
     }
 
     /// The parts, whose ranges of seqs ascend and do not overlap. Replicas cut a table into different parts, so only

@@ -2,7 +2,7 @@
 
 use super::{Numbers, Part};
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
-use epochal_model::Seq;
+use epochal_model::{FieldId, Seq};
 use epochal_segment::codec::{bisect, gallop, prefetch};
 use epochal_segment::column::Bounds;
 use epochal_segment::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
@@ -253,6 +253,25 @@ impl<'a> Postings<'a> {
             (run, rest) = rest.split_at(rest.iter().take_while(|&&place| is_in_block_of(rest[0], place)).count());
             seqs.extend(run.iter().map(|&place| self.seq(offsets[place as usize % BLOCK])));
         });
+    }
+
+    /// Shows what some ascending places were [given](crate::ChangeWriter::attach), one after another and several at a time.
+    /// The list is of a term in this field.
+    pub fn attachments(&self, field: FieldId, places: &[u32], mut each: impl FnMut(&[u8])) {
+        match self.of {
+            Of::Segment(list) => list.payload().read_attachments(places, each),
+            Of::United(_) => unreachable!("lists are not united if their attachments are wanted"),
+            Of::Memtable { memtable, .. } => {
+                let (mut seqs, mut bytes) = (Vec::new(), Vec::new());
+                self.append_seqs(places, &mut seqs);
+                for seqs in seqs.chunks(BLOCK) {
+                    bytes.clear();
+                    let offsets = seqs.iter().map(|seq| (seq - self.base) as u32);
+                    memtable.read().attachments(field).inspect(|it| it.append(offsets, &mut bytes));
+                    each(&bytes);
+                }
+            }
+        }
     }
 
     /// Appends the frequencies of a block's `wanted` postings.

@@ -1,5 +1,6 @@
 //! The store through its public interface: against a model, under faults, on real threads, and rule by rule.
 
+mod attachments;
 mod copies;
 mod damage;
 mod faults;
