@@ -21,9 +21,10 @@ def body(c):
 
     docs.update({str(i): {"n": 0, "text": r.randbytes(100).hex()} for i in range(2000)})
     c.must("POST", "/shop/_bulk", [it for id, doc in docs.items() for it in ({"index": {"_id": id}}, doc)])
-    # So that the log no longer goes back to the cluster's beginning, as in any cluster of some age.
+    # So that the log no longer goes back to the cluster's beginning, as in any cluster of some age. This fills a file of 16 MB even
+    # if a congested disk has the log compress it.
     c.must("PUT", "/other", {"mappings": {"dynamic": False}})
-    for _ in range(25):
+    for _ in range(40):
         c.must("PUT", "/other/_doc/1?timeout=30s", {"a": os.urandom(450000).hex()})
     c.must("DELETE", "/other")
     store = lambda node: f"{c.data(node)}/partition-0/store"
