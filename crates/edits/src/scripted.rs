@@ -1,6 +1,7 @@
 //! Runs the script of an update.
 
 use crate::foresight::look_closely;
+use epochal_events::{Event, emit};
 use epochal_model::cost::CostMeter;
 use epochal_model::{EpochHead, Error, ErrorKind, Index, ScriptedUpdate};
 use epochal_script::{Context, Edit, run_update};
@@ -31,5 +32,6 @@ pub(crate) fn run(
             )))
         })?;
     }
+    emit(Event::ScriptHeeded);
     Ok(edit)
 }

@@ -131,6 +131,11 @@ async fn columns_that_few_rows_have_are_paid_for_in_all() {
     let Applied { outcomes, bytes, .. } = partition.apply(&[empty, vec![wide()]]);
     assert!(outcomes[0].iter().all(Result::is_ok) && outcomes[1] == [REFUSED] && bytes < 8 << 20, "{bytes}");
     assert_eq!(partition.apply(&[vec![wide()]]).outcomes, [[Ok(60_001)]]);
+
+    // Among many documents, the wide one may be taken, as long as only its own chunk pays for it.
+    let empty = Vec::from_iter((0..60_000).map(|n| put(&n.to_string(), &json!({}))));
+    let Applied { outcomes, bytes, chunks, .. } = partition.apply(&[empty, vec![wide()]]);
+    assert!(outcomes[0].iter().all(Result::is_ok) && chunks > 1 && bytes < 8 << 20, "{bytes}");
 }
 
 #[tokio::test]

@@ -3,4 +3,5 @@
 mod budget;
 mod chunks;
 mod determinism;
+mod panics;
 mod partition;

@@ -126,6 +126,10 @@ pub enum Event<'a> {
     PartitionsChosen,
     /// Filling new partitions has failed, and will be tried again.
     TransferPutOff,
+    /// An update's script has run to its end. An observer that panics here stands for a bug in the interpreter.
+    ScriptRan,
+    /// A partition has taken what such a script made. An observer that panics here stands for a bug in the editor.
+    ScriptHeeded,
 }
 
 type Observer = Box<dyn Fn(Event)>;

@@ -3,6 +3,7 @@
 use crate::heap::{Heap, Outcome, Value};
 use crate::machine::Machine;
 use crate::{Fault, MAX_RUN_COST, Program, compile};
+use epochal_events::{Event, emit};
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, ErrorKind, ScriptedUpdate};
 
@@ -53,7 +54,7 @@ pub fn update(script: &str, params: &[u8], context: Context, meter: &CostMeter) 
     program.check_variables(&["ctx"])?;
     let mut heap = Heap::new(&program.text, params.len() + context.source.len() + 256, MAX_RUN_COST.min(meter.left()));
     program.check_flaws()?;
-    let edited = heap.run(|heap| edit(&program, heap, params, context));
+    let edited = heap.run(|heap| edit(&program, heap, params, context).inspect(|_| emit(Event::ScriptRan)));
     meter.charge(heap.spent.min(MAX_RUN_COST + 1) as usize)?;
     edited.map_err(|fault| fault.into_error("runtime", script))
 }

@@ -77,7 +77,7 @@ impl Snapshots {
     }
 
     /// Every gateway sends the same key, so they start only one job between them. It gives the name of that task.
-    /// `after` is empty, or names the one to be replaced, as when a gateway of the last release has cancelled it.
+    /// `after` is empty, or names the one to be replaced, which has ended though its repository still wants it.
     pub(crate) async fn start_backup(&self, Repository { name, run, .. }: &Repository, after: &str) -> Result<String> {
         let key = HeaderValue::try_from(format!("{run}{after}")).map_err(|_| Failure::panic())?;
         let uri: Uri = format!("/_snapshot/{}?run={run}", segment(name)).parse().map_err(|_| Failure::panic())?;

@@ -37,6 +37,7 @@ macro_rules! landmarks {
                 match event {
                     $(Event::$event { .. } => Some(Landmark::$event),)*
                     Event::FileCopied(name) => name.starts_with("pin-").then_some(Landmark::PinCopied),
+                    Event::ScriptRan | Event::ScriptHeeded => None,
                 }
             }
         }

@@ -260,6 +260,35 @@ fn damaged_replicas_keep_their_files_until_the_peers_have_a_log_for_them() {
 }
 
 #[test]
+fn replicas_whose_tenures_are_damaged_in_both_copies_go_by_their_ballots() {
+    check(3, async |mut cluster| {
+        cluster.has_version_9 = true;
+        cluster.commit(100).await;
+        cluster.converge().await;
+        for replica in 0..3 {
+            let dir = cluster.machines[replica].boot().dir().subdir("coordinator").unwrap();
+            let mut bytes = dir.read("tenures").unwrap();
+            let half = bytes.len() / 2;
+            let at = cluster.world.below(half as u64) as usize;
+            bytes.chunks_mut(half).for_each(|copy| copy[at] ^= 1);
+            let mut file = dir.create("tenures").unwrap();
+            file.write_all(&bytes).and_then(|()| file.sync()).unwrap();
+        }
+        // The second start finds the files mended.
+        for damage in [1, 0] {
+            cluster.machines.iter().for_each(Machine::kill);
+            for replica in 0..3 {
+                cluster.start_with(replica, true).await;
+            }
+            cluster.commit(3).await;
+            cluster.converge().await;
+            assert_eq!([0, 1, 2].map(|replica| cluster.host(replica).damage_found()), [damage; 3]);
+        }
+        assert!(cluster.history().len() >= 106);
+    });
+}
+
+#[test]
 fn a_log_that_is_damaged_elsewhere_on_each_disk_is_salvaged_whole() {
     check(3, async |cluster| {
         cluster.commit(200).await;

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::rig::for_seeds_within;
-use epochal_gateway::Work;
+use epochal_gateway::{JobAnswer, JobChange, JobInfo, JobStep, Work};
 use epochal_model::Fill;
 use epochal_sim::Condition;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -257,4 +257,33 @@ fn one_disk_that_is_short_of_space_tears_no_gap() {
             remove_vault(rig).await;
         });
     }
+}
+
+#[test]
+fn a_continuous_backup_whose_task_has_ended_is_started_anew_each_time() {
+    with_backup(async |rig| {
+        let mut ended = BTreeSet::new();
+        for _ in 0..2 {
+            // No request can end it, so this takes a last step in its runner's name.
+            let end = rig.cluster.run_on(0, |gateway| async move {
+                let mut jobs = gateway.jobs(None, SECOND).await.unwrap();
+                jobs.retain(|job| job.kind == epochal_jobs::CONTINUOUS_BACKUP && job.answer.is_none());
+                let [JobInfo { id, run: Some(run), .. }] = jobs[..] else { panic!("not one backup runs: {jobs:?}") };
+                let (_, key) = gateway.request_of_job(id, SECOND).await.unwrap().unwrap();
+                let mut bookmark =
+                    gateway.change_job(id, JobChange::Hold(run), SECOND).await.unwrap().bookmark.unwrap();
+                bookmark.step += 100;
+                let answer = Some(JobAnswer { status: 200, body: "{}".into() });
+                let step = JobStep { run, bookmark, new: None, progress: None, answer, effect: None };
+                assert!(gateway.keep_step(step, key, SECOND).await.unwrap().job.unwrap().answer.is_some());
+                id
+            });
+            assert!(ended.insert(end.unwrap().await.unwrap()));
+            let has_base = async || rig.get("/_snapshot/vault/_continuous").await["covered"][ended.len()].is_object();
+            rig.until("another task has begun a stream", has_base).await;
+        }
+        let epoch = write(rig, "shop").await;
+        rig.until("it has caught up", async || is_listed(rig, epoch).await).await;
+        assert_eq!(restore(rig, Err(epoch)).await.unwrap().1, rig.contents("shop").await.1);
+    });
 }
