@@ -11,6 +11,7 @@ use epochal_model::{
     Account, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, ErrorKind, Index, IndexId, LogTime,
 };
 use epochal_platform::in_proportion_to;
+use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
@@ -144,16 +145,6 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
         return Ok(Outcome::EndsAt(end));
     }
 
-    let mut changes = Vec::new();
-    for index in &survey.changed {
-        let mut pages = Pages::new(step, index.id, after, epoch);
-        while let Some((page, account)) = pages.next().await? {
-            let (digest, text) = in_proportion_to(account.charged(), || (digest(&page), render_changes(index, page)));
-            let (text, mappings) = text?;
-            let object = store.put_text(&folder, text).await?.0;
-            changes.push(Changes { index: index.id, object, mappings, digest: Some(digest) });
-        }
-    }
     let set_by = reading.step_since(end.last.reading, end.time.max(end.last.looked));
     let time = if set_by.is_some() { now } else { now.max(end.time) };
     let since = if end.last.looked > 0 { end.last.looked } else { end.time };
@@ -169,34 +160,38 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
     let text = serde_json::to_vec(&survey.definitions).expect("they serialize");
     let hash = sha256(&text);
     let known = end.definitions.as_ref().filter(|(known, _)| *known == hash).map(|(_, object)| object);
-    let is_quiet = known.is_some()
-        && changes.is_empty()
+    let is_calm = known.is_some()
         && !lacks_changes
         && survey.realiased.is_empty()
         && survey.replacements.as_ref().is_none_or(Replacements::is_empty);
     // Log time never runs fast, so with this lead no epoch seems earlier than it was.
     let lead = survey.times.iter().flatten().last().map(|(_, newest)| now - newest.0 as Time);
     let last = Last { previous: None, looked, lead, reading: Some(reading), ..end.last };
+
+    // These go side by side, since each upload takes two round trips to the store.
+    let changes = save_changes(step, store, &folder, &survey, after);
+    let definitions = async {
+        match known.filter(|_| previous.is_some()) {
+            Some(object) => Ok(object.clone()),
+            None => store.put_text(&format!("changes/{stream}/definitions"), text).await.map(|(object, _)| object),
+        }
+    };
+    let replaced = async {
+        let Some(replacements) = survey.replacements.as_ref().filter(|_| !lacks_changes) else { return Ok(Vec::new()) };
+        let mut reserved = survey.definitions.reservations();
+        // The coordinator's history does not say what a fill had reserved that has ended since.
+        if let Some((_, earlier)) = end.definitions.as_ref().filter(|_| replacements.has_unfinished_index()) {
+            reserved.extend(Definitions::load(store, earlier).await.iter().flat_map(Definitions::reservations));
+        }
+        replacements.save(store, &folder, &reserved, step.gateway().copies()).await
+    };
+    let (changes, definitions, replaced) = try_join3(changes, definitions, replaced).await?;
+    let is_quiet = is_calm && changes.is_empty();
     if is_quiet && set_by.is_none() && time < end.time + BETWEEN_EMPTY_SEGMENTS {
         return Ok(Outcome::EndsAt(End { last, ..end }));
     }
-    let definitions = match known.filter(|_| previous.is_some()) {
-        Some(object) => object.clone(),
-        None => store.put_text(&format!("changes/{stream}/definitions"), text).await?.0,
-    };
     let are_unchanged = known.is_some() || previous.as_ref().is_some_and(|it| it.definitions == definitions);
     let is_exact = !lacks_changes && (survey.replacements.is_some() || are_unchanged && survey.realiased.is_empty());
-    let replaced = match &survey.replacements {
-        Some(replacements) if is_exact => {
-            let mut reserved = survey.definitions.reservations();
-            // The coordinator's history does not say what a fill had reserved that has ended since.
-            if let Some((_, earlier)) = end.definitions.as_ref().filter(|_| replacements.has_unfinished_index()) {
-                reserved.extend(Definitions::load(store, earlier).await.iter().flat_map(Definitions::reservations));
-            }
-            replacements.save(store, &folder, &reserved, step.gateway().copies()).await?
-        }
-        _ => Vec::new(),
-    };
 
     let (mut times, mut untimed) = (Vec::new(), None);
     // Log time stands still while the coordinator has no leader, and nobody knows between which epochs that was.
@@ -239,6 +234,20 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
         true => Outcome::EndsAt(end.of_another_run(&found)),
         false => Outcome::Broken("finds in its log the changes of a copy of this cluster".into(), survey.epoch),
     })
+}
+
+async fn save_changes(step: &Step, store: &Store, folder: &str, survey: &Survey, after: Epoch) -> Result<Vec<Changes>> {
+    let mut changes = Vec::new();
+    for index in &survey.changed {
+        let mut pages = Pages::new(step, index.id, after, survey.epoch);
+        while let Some((page, account)) = pages.next().await? {
+            let (digest, text) = in_proportion_to(account.charged(), || (digest(&page), render_changes(index, page)));
+            let (text, mappings) = text?;
+            let object = store.put_text(folder, text).await?.0;
+            changes.push(Changes { index: index.id, object, mappings, digest: Some(digest) });
+        }
+    }
+    Ok(changes)
 }
 
 impl End {
