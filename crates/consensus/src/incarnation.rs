@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 
 use crate::applier::Applier;
@@ -31,10 +31,16 @@ pub async fn run<S: StateMachine>(
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
-        if let Err(error) = live(&context, &mut inbox, &mut applier, &mut known).await {
-            context.publish(Standing::Failed(error.to_string()));
-        }
-        inbox.abstain(known.as_ref(), sleep(RESTART_PAUSE)).await;
+        let began = Instant::now();
+        let pause = match live(&context, &mut inbox, &mut applier, &mut known).await {
+            // It has lost its tenure, and the majority may depend on it. Two rivals for one seat still take turns slowly.
+            Ok(()) => RESTART_PAUSE.saturating_sub(began.elapsed()),
+            Err(error) => {
+                context.publish(Standing::Failed(error.to_string()));
+                RESTART_PAUSE
+            }
+        };
+        inbox.abstain(known.as_ref(), sleep(pause)).await;
     }
 }
 

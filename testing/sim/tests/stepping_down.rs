@@ -51,3 +51,25 @@ fn writes_go_on_though_a_replaced_machine_gets_its_seat_back_and_is_elected() {
         });
     }
 }
+
+#[test]
+fn a_member_that_has_lost_its_tenure_claims_another_at_once() {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let (other, ousted) = (4, 7);
+            let rest = cluster.shape.except(&[ousted]);
+            let aside = cluster.impose(&[ousted], &Condition::apart_from(&rest));
+            let replacement = cluster.replace_alive(ousted);
+            sleep(Duration::from_secs(2)).await;
+            cluster.rewire_successor(&rest, &rest);
+            cluster.lift(aside);
+            sleep(Duration::from_secs(1)).await;
+
+            // It could no longer recover without this one.
+            let down = cluster.impose(&[other], &[Down]);
+            simulation.client().write(0).await.unwrap();
+            cluster.lift(down);
+            cluster.keep_one_machine(replacement, false);
+        });
+    }
+}
