@@ -8,7 +8,7 @@
 //! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So an envelope
 //! must also have the latest [tenures](crate::tenure).
 
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raft::SnapshotStatus;
@@ -31,6 +31,9 @@ pub struct Links<'a> {
     /// What we tell the other peer of each, and what it has last told us.
     told: Vec<Contact>,
     hearsay: Vec<Contact>,
+    /// Whether we have told the other peer that each is outdone, and whether it has told us so.
+    told_outdone: Vec<bool>,
+    said_outdone: Vec<bool>,
     ticks: u64,
     transfers: FuturesUnordered<BoxFuture<'static, (usize, SnapshotStatus)>>,
 }
@@ -60,6 +63,8 @@ impl<'a> Links<'a> {
             heard_at,
             hearsay: told.clone(),
             told,
+            told_outdone: vec![false; context.config.peers.len()],
+            said_outdone: vec![false; context.config.peers.len()],
             ticks: 0,
             transfers: FuturesUnordered::new(),
         }
@@ -91,6 +96,7 @@ impl<'a> Links<'a> {
         if agrees {
             self.heard_at[from] = Some(self.ticks);
             self.hearsay[self.context.third(from)] = envelope.third.0;
+            self.said_outdone[self.context.third(from)] = envelope.is_third_outdone.0;
         }
         agrees
     }
@@ -98,8 +104,13 @@ impl<'a> Links<'a> {
     /// Now and then exchanges tickets, so that two followers have each other's by the time that they need an election.
     pub fn tick(&mut self) {
         self.lags.iter_mut().for_each(|lag| lag.collect_answers(self.ticks));
-        if self.ticks.is_multiple_of(GREETING_TICKS) {
-            self.context.others().for_each(|peer| self.post(peer, Vec::new()));
+        for peer in self.context.others() {
+            let third = self.context.third(peer);
+            let is_outdone = self.shares_verdicts() && self.is_outdone(third);
+            let is_news = std::mem::replace(&mut self.told_outdone[third], is_outdone) != is_outdone;
+            if is_news || self.ticks.is_multiple_of(GREETING_TICKS) {
+                self.post(peer, Vec::new());
+            }
         }
         self.ticks += 1;
     }
@@ -138,6 +149,15 @@ impl<'a> Links<'a> {
         let lag = |peer: usize| self.lags[peer].ticks(self.ticks);
         let is_better = |other| self.contact(other) == Contact::Heard && lag(other) * SLOW_LINK_RATIO <= lag(peer);
         lag(peer) > SLOW_LINK_TICKS && self.context.others().any(is_better)
+    }
+
+    /// Whether the other peer finds the same, as far as it can tell us.
+    pub fn is_outdone_for_both(&self, peer: usize) -> bool {
+        self.is_outdone(peer) && (self.said_outdone[peer] || !self.shares_verdicts())
+    }
+
+    fn shares_verdicts(&self) -> bool {
+        self.context.rpc.cluster_version() >= ClusterVersion::V10
     }
 
     /// Sends each peer its messages in one envelope. Snapshots go apart, so that they hold up nothing else.
@@ -194,6 +214,7 @@ impl<'a> Links<'a> {
             messages,
             third: Since(self.told[self.context.third(peer)]),
             tenures: Since(known),
+            is_third_outdone: Since(self.told_outdone[self.context.third(peer)]),
         })
     }
 }

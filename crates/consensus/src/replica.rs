@@ -191,8 +191,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             return;
         }
         // Heartbeats keep coming over a link that is too slow for commits. If both followers stop listening, they elect
-        // one of themselves. If only one does, the leader still has its majority.
-        if !self.is_leader() && self.links.is_outdone(envelope.from) {
+        // one of themselves. One alone must not, since the leader's disk may be too slow to take its place in the majority.
+        let is_outdone = if envelope.from == self.last_leader { Links::is_outdone_for_both } else { Links::is_outdone };
+        if !self.is_leader() && is_outdone(&self.links, envelope.from) {
             return;
         }
         for message in &envelope.messages {

@@ -24,6 +24,8 @@ pub struct Envelope {
     /// What the sender can say of the third replica, if that bears on its seat.
     pub third: Since<8, Contact>,
     pub tenures: Since<9, Tenures>,
+    /// Whether the sender's link to the third replica is much worse than that to the receiver.
+    pub is_third_outdone: Since<10, bool>,
 }
 
 impl Request for Envelope {

@@ -65,6 +65,7 @@ impl StateMachine for Ledger {
 #[derive(Clone)]
 struct Process {
     host: Host,
+    rpc: Rpc,
     consensus: Consensus<Ledger>,
     ledger: Arc<Ledger>,
 }
@@ -151,7 +152,16 @@ impl Cluster {
             vacate_after: self.vacate_after,
         };
         let consensus = Consensus::start(&host, &rpc, config, ledger.clone());
-        self.processes.lock()[me] = Some(Process { host, consensus, ledger });
+        self.processes.lock()[me] = Some(Process { host, rpc, consensus, ledger });
+    }
+
+    /// For the processes that are running.
+    pub fn reach_version_10(&self) {
+        self.processes
+            .lock()
+            .iter()
+            .flatten()
+            .for_each(|it| it.rpc.require_version(epochal_compat::ClusterVersion::V10));
     }
 
     fn process(&self, replica: usize) -> Process {

@@ -51,6 +51,9 @@ async fn slow_down(machines: &[Machine], steps: u32) {
 fn a_leader_behind_a_slow_link_is_replaced_for_good() {
     check(3, async |cluster| {
         let [slow, first, second] = cluster.line().await;
+        if cluster.world.below(2) == 0 {
+            cluster.reach_version_10();
+        }
         slow_down(&cluster.machines[slow..=slow], 50).await;
         let successor = [first, second].into_iter().find(|&it| cluster.leads(it)).expect("a follower has taken over");
         let start = cluster.world.elapsed();
@@ -78,6 +81,22 @@ fn a_slow_leader_stays_while_there_is_no_majority_without_it() {
         cluster.machines[dead].kill();
         slow_down(&cluster.machines[leader..=leader], 50).await;
         join(cluster.commit(3), cluster.holds(10 * SECOND, "the leader stays", || cluster.leads(leader))).await;
+    });
+}
+
+#[test]
+fn a_follower_that_alone_finds_the_leader_slow_still_makes_up_for_its_slow_disk() {
+    check(3, async |cluster| {
+        let [leader, far, _] = cluster.line().await;
+        cluster.reach_version_10();
+        slow_down(&cluster.machines[leader..=leader], 9).await;
+        cluster.machines[far].set_network_delay(20 * MILLISECOND);
+        cluster.machines[leader].set_disk_delay(4 * SECOND);
+        for _ in 0..20 {
+            let start = cluster.world.elapsed();
+            assert_eq!(cluster.propose(leader).await.1, Ok(()));
+            assert!(cluster.world.elapsed() - start < SECOND);
+        }
     });
 }
 
