@@ -6,7 +6,7 @@ use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority};
 use epochal_compat::Since;
 use epochal_coordinator::{Intent, Outcome, UNCLAIMED_PIN_LIFE};
 use epochal_model::{Application, Error, ErrorKind, IndexId, WallTime};
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -87,25 +87,28 @@ impl Gateway {
         }
     }
 
+    /// The opening is a task of its own, which closes the pin if the request has timed out or been dropped meanwhile. An
+    /// impatient client would otherwise leave one with each retry.
     async fn open_clients_pin(&self, intent: Intent, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
-        let this = self.0.clone();
+        let (this, (mut done, when_done)) = (self.clone(), oneshot::channel());
         let undone_by = (by + HOUSEKEEPING_TIMEOUT).max(deadline(keep_alive));
-        let mut opening = Box::pin(async move { this.open_pin(intent, undone_by).await });
-        if let Ok(opened) = timeout_at(by, &mut opening).await {
-            return opened;
-        }
-        // A client whose timeout is too short would leave a pin with each retry.
-        let this = self.clone();
-        let undo = async move {
-            // The first openings of an outage are the ones that may have been sealed, so they wait for its end.
-            let permit = this.0.refused_openings.try_acquire();
-            let by = if permit.is_ok() { undone_by } else { by + HOUSEKEEPING_TIMEOUT };
-            if let Ok(Ok(pin)) = timeout_at(by, opening).await {
-                this.abandon_pin(pin, Duration::ZERO).await;
+        let open = async move {
+            let mut opening =
+                pin!(async { this.0.open_pin(intent, undone_by).await.map(|pin| (pin, this.untold(pin))) });
+            tokio::select! {
+                biased;
+                opened = &mut opening => drop(done.send(opened)),
+                () = done.closed() => {
+                    // The first openings of an outage are the ones that may have been sealed, so they wait for its end.
+                    let permit = this.0.refused_openings.try_acquire();
+                    drop(timeout_at(if permit.is_ok() { undone_by } else { by + HOUSEKEEPING_TIMEOUT }, opening).await);
+                }
             }
         };
-        self.0.host.spawn(undo).detach();
-        Err(not_pinned())
+        self.0.host.spawn(open).detach();
+        let (pin, untold) = timeout_at(by, when_done).await.ok().and_then(Result::ok).ok_or_else(not_pinned)??;
+        untold.hand_out();
+        Ok(pin)
     }
 
     /// Has the coordinator keep a text for as long as a client's pin is open. Tells whether it could take it.
