@@ -21,6 +21,7 @@ requests! {
     204 => ReadOverview -> Overview,
     225 => HoldRenewal -> bool,
     226 => ConfirmExpiry -> bool,
+    229 => ReadRenewals -> Vec<(Pin, Duration)>,
     227 => ShareHeadroom -> Option<Headroom>,
     228 => ReadIndexes -> (u64, Vec<Arc<Index>>),
     232 => ReadAttachment -> Option<Option<Arc<str>>>,
@@ -104,6 +105,10 @@ pub(crate) struct HoldRenewal {
 /// Asks a member whether it has got to this epoch, and holds no renewal of a pin that was overdue by then.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmExpiry(pub Epoch);
+
+/// Asks a member which renewals it holds. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRenewals;
 
 /// Asks for the sealed epochs from `first` on, and waits a while for that one.
 #[derive(Serialize, Deserialize)]

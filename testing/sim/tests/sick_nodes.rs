@@ -8,7 +8,7 @@ use epochal_sim::Condition::{self, AddressTaken, Down, Frozen, Mute, Seeds, Slow
 use epochal_sim::{Client, Cluster, Shape, Simulation};
 use futures::future::{join, join_all};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
 const MEMBERS: [usize; 3] = [1, 4, 7];
@@ -223,6 +223,54 @@ fn a_renewal_that_the_members_hold_outlasts_a_start_at_which_their_syncs_fail() 
         cluster.lift(slow);
         sleep(50 * SECOND).await;
         client.read_pinned(GATEWAYS[1], pin).await.unwrap();
+    });
+}
+
+#[test]
+fn a_renewal_outlasts_the_disk_of_one_member_that_holds_it_though_the_other_is_then_cut_off() {
+    // Some of these fall between the first one's recovery and the election.
+    for moment in (1..12).map(|it| it * SECOND / 2) {
+        Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            let pin = client.open_pin(GATEWAYS[0], 30 * SECOND).await.unwrap();
+            sleep(25 * SECOND).await;
+            let [unaware, forgetful, cut_off] = MEMBERS;
+            let alone = cluster.impose(&[unaware], &Condition::apart_from(&[forgetful, cut_off, GATEWAYS[0]]));
+            let apart = cluster.impose(&[forgetful], &Condition::apart_from(&[cut_off]));
+            sleep(SECOND).await;
+            client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+
+            // Its own request for the renewal could still arrive.
+            cluster.strike(GATEWAYS[0]).power_cut();
+            cluster.strike(forgetful).power_cut();
+            cluster.tamper(forgetful).wipe();
+            let slow = cluster.impose(&[forgetful], &[SlowDisk(SECOND / 2)]);
+            let aside = cluster.impose(&[unaware], &Condition::apart_from(&[cut_off]));
+            [alone, apart].into_iter().for_each(|it| cluster.lift(it));
+            sleep(moment).await;
+            cluster.lift(slow);
+            let others = cluster.shape.except(&[cut_off]);
+            cluster.hold(&[cut_off], &Condition::apart_from(&others), 15 * SECOND).await;
+            cluster.lift(aside);
+            cluster.await_serving().await;
+            client.read_pinned(GATEWAYS[1], pin).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_pin_is_closed_if_its_request_is_dropped_while_it_is_being_opened() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let slow = cluster.impose(&MEMBERS, &[SlowDisk(SECOND)]);
+        let now = simulation.wall_time();
+        let give_up = cluster.run_on(GATEWAYS[0], |gateway| async move {
+            timeout(SECOND / 10, gateway.open_pin("listings", now, 3600 * SECOND, 5 * SECOND)).await.unwrap_err();
+        });
+        give_up.unwrap().await.unwrap();
+        cluster.lift(slow);
+        sleep(5 * SECOND).await;
+        let pins = cluster.run_on(GATEWAYS[0], |gateway| async move { gateway.pins(SECOND).await.unwrap().len() });
+        assert_eq!(pins.unwrap().await, Ok(0));
     });
 }
 

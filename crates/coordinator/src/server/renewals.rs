@@ -5,14 +5,16 @@
 //!
 //! A leader that is only slow must not expire the pin meanwhile. So a pin that passes its deadline is at first only
 //! *overdue*. A member that knows so holds no new renewal of it, and it expires once a majority know so and hold none.
-//! Any two majorities share a member.
+//! Any two majorities share a member. That one may have lost its disk, so a member that starts also takes over what its peers hold.
 
 use super::Coordinator;
-use crate::messages::{Answer, ConfirmExpiry, HoldRenewal, LeaderReply, LeaderRequest, Operation};
+use crate::messages::{Answer, ConfirmExpiry, HoldRenewal, LeaderReply, LeaderRequest, Operation, ReadRenewals};
+use crate::state::State;
 use crate::tuning::client::CALM_RETRY;
 use crate::{Pin, majority};
-use epochal_platform::{Dir, is_damage};
-use futures::future::{join_all, join3, ready};
+use epochal_compat::ClusterVersion;
+use epochal_platform::{Dir, is_damage, rpc::Peer};
+use futures::future::{join_all, join4, ready};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -76,8 +78,7 @@ impl Coordinator {
         {
             let state = self.ledger.state.lock();
             // An earlier process may have confirmed the pin's expiry, at an epoch that this one has yet to replay.
-            let has_log = self.incarnation.get().is_some_and(|&incarnation| state.has_registered(incarnation));
-            if !has_log || state.is_overdue(pin) {
+            if !self.has_log(&state) || state.is_overdue(pin) {
                 return false;
             }
             self.renewals.hold(pin, keep_alive);
@@ -86,6 +87,10 @@ impl Coordinator {
         self.renewals.waiting.lock().push(saved);
         self.renewals.changed.notify_one();
         when_saved.await.is_ok()
+    }
+
+    fn has_log(&self, state: &State) -> bool {
+        self.incarnation.get().is_some_and(|&incarnation| state.has_registered(incarnation))
     }
 
     async fn confirm_expiry(self: Arc<Self>, ConfirmExpiry(epoch): ConfirmExpiry) -> bool {
@@ -115,9 +120,29 @@ impl Coordinator {
             self.renewals.hold(pin, keep_alive);
         }
         self.renewals.changed.notify_one();
-        // Only now does it know all that it holds.
-        self.rpc.serve_with(&self, Self::confirm_expiry);
-        join3(self.save_renewals(), self.pass_renewals_on(), self.expire_overdue_pins()).await;
+        self.rpc.serve_with(&self, async |this, ReadRenewals| {
+            Vec::from_iter(this.renewals.held.lock().0.iter().map(|(&pin, &(keep_alive, _))| (pin, keep_alive)))
+        });
+        let confirm = async {
+            let peers = self.members.iter().enumerate().filter(|&(seat, _)| seat != self.me);
+            join_all(Vec::from_iter(peers.map(|(_, peer)| self.take_over_renewals(peer)))).await;
+            // Only now does it know all that it holds.
+            self.rpc.serve_with(&self, Self::confirm_expiry);
+        };
+        join4(confirm, self.save_renewals(), self.pass_renewals_on(), self.expire_overdue_pins()).await;
+    }
+
+    /// It asks for as long as this member recovers, which takes several answers of the same peer unless its seat is vacant.
+    async fn take_over_renewals(&self, peer: &Peer) {
+        while !self.has_log(&self.ledger.state.lock()) {
+            if self.rpc.cluster_version() >= ClusterVersion::V10
+                && let Ok(Ok(held)) = timeout(TIMEOUT, self.rpc.call(peer, &ReadRenewals)).await
+            {
+                held.into_iter().for_each(|(pin, keep_alive)| self.renewals.hold(pin, keep_alive));
+                return self.renewals.changed.notify_one();
+            }
+            sleep(POLL).await;
+        }
     }
 
     async fn load_renewals(&self) -> HeldRenewals {
