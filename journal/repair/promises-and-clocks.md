@@ -30,7 +30,7 @@ It went through each crate's list of requests, and through every caller of `Host
 
 `a_renewal_that_the_members_hold_outlasts_a_start_at_which_their_syncs_fail` lost its point in time before the fix. The member now tries again, unless the file is damaged.
 
-One case is left as it is. Two members hold a renewal while there is no leader. One of them loses its disk and recovers, and the other is cut off before it can pass the renewal on. The point in time can then expire by its earlier deadline. Its next search gets a 404, and no wrong answer.
+One case was left, and [has since been cured](../testing/six-untraced-failures.md). Two members hold a renewal while there is no leader. One of them loses its disk and recovers, and the other is cut off before it can pass the renewal on. The point in time can then expire by its earlier deadline. Its next search gets a 404, and no wrong answer.
 
 ## Wall clocks
 

@@ -34,7 +34,7 @@ It was found after 72 seeds.
 | --- | --- |
 | 6,000,001,000 to 6,000,002,999 | One: [a replaced machine led without reports](../bugs/v10-a-replaced-machine-led-without-reports.md) |
 | 6,000,003,000 to 6,000,004,999, with that mended | One: [a paused handshake](../bugs/v10-a-paused-handshake-was-taken-for-a-slow-network.md) |
-| 6,000,005,000 to 6,000,006,999, on `f86777b5` | One, 6000005020, which is open |
+| 6,000,005,000 to 6,000,006,999, on `f86777b5` | One, 6000005020, [since cured](six-untraced-failures.md) |
 
 In that seed the successor is turned off, and the replaced machine restarts in its place. As it recovers, a sound member loses its tenure, which is what a fork of the lists does.
 That member pauses for a second before it recovers, so for 1.2 s there is no majority, and a read gets a marked stale answer. To recover at once after the loss of a tenure is what to try next.
