@@ -607,3 +607,4 @@ One file for each bug, as above.
 - [What tenures and moving back broke](v9-what-tenures-broke.md)
 - [A restore renamed by other rules than Java's](v10-a-restore-renamed-by-other-rules.md)
 - [Every user could read a backup](v10-every-user-could-read-a-backup.md)
+- [Synonyms beside stop words](v10-synonyms-beside-stop-words.md)

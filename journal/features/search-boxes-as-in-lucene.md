@@ -60,4 +60,4 @@ A phrase lies in one field here, while OpenSearch's ends in the field of prefixe
 
 Most are bugs by which OpenSearch misses a text's very words: a phrase that ends in a stop word, a graph from which `stop` has taken a word, and the readings of shingles. These could be copied, but users would lose hits that 0.9 gives them.
 `cross_fields` analyzes its text for whichever field a hash map gives first, so over all fields "red" found no title at all.
-A word that is twice at one position still counts once.
+[A later trace](../bugs/v10-synonyms-beside-stop-words.md) cured those of them that were ours.

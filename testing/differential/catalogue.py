@@ -18,11 +18,15 @@ RECORD = Path(__file__).parent / "../../crates/epochal/tests/api/recorded/catalo
 SINGLE = ["sofa, couch, settee", "grey, gray", "rug, carpet", "telly => tv"]
 SEVERAL = SINGLE + ["nightstand, bedside table", "tv, television set", "dresser, chest of drawers", "ny, new york, big apple city",
                     "retinol, vitamin a", "lounger => deck chair"]
+# A stemmer makes some of these alike.
+FORMS = ["chair, chairs", "rug, rugs, carpet", "lamp, lamps, lights", "tv, tvs, television set"]
 NOUNS = ["sofa", "couch", "settee", "rug", "carpet", "nightstand", "bedside table", "table", "tv", "telly", "television set", "dresser",
          "chest of drawers", "chest", "lounger", "deck chair", "chair", "chairs", "lamp", "desk", "bed", "bench", "stand", "set",
          "cabinet", "tablecloth", "retinol", "vitamin a", "vitamin c", "ny", "new york", "big apple city", "contemporary upholstered"]
 ADJECTIVES = ["oak", "red", "grey", "gray", "green", "new", "big", "soft", "solid", "pine", "coffee", "corner", "2", "36"]
 FILLERS = ["the", "of", "a", "with", "and", "for"]
+# An unfinished word can be one of the others.
+STOP_WORDS = [*FILLERS, "an", "be"]
 
 # The filters of documents, and those of searches. `graph` and `flat` have the rules of several words.
 ANALYSES = {
@@ -44,6 +48,7 @@ ANALYSES = {
     "graph both": (["graph"], ["graph"]),
     "stop graph both": (["stop", "graph"], ["stop", "graph"]),
     "stop single both": (["stop", "single"], ["stop", "single"]),
+    "forms stems": (["porter_stem"], ["forms", "porter_stem"]),
 }
 
 
@@ -52,6 +57,7 @@ def definition(kept, asked):
         "single": {"type": "synonym", "synonyms": SINGLE},
         "graph": {"type": "synonym_graph", "synonyms": SEVERAL, "lenient": True},
         "flat": {"type": "synonym", "synonyms": SEVERAL, "lenient": True},
+        "forms": {"type": "synonym_graph", "synonyms": FORMS},
     }
     analyzers = {name: {"tokenizer": "standard", "filter": ["lowercase", *names]} for name, names in [("kept", kept), ("asked", asked)]}
     text = {"type": "text", "analyzer": "kept", "search_analyzer": "asked"}
@@ -108,21 +114,19 @@ def excuse(kept, asked, whole, text, kind):
     def has(rules):
         return any(re.search(rf"\b{part.strip()}\b", f"{text}, {whole}") for rule in rules for part in re.split(",|=>", rule))
 
-    stop_words = [word in FILLERS and "stop" in asked for word in text.split()]
+    stop_words = [word in STOP_WORDS and "stop" in asked for word in text.split()]
     is_phrase = re.search("phrase|slop", kind)
     in_shingles = re.search("all|gram|boxes", kind)
     # After `stop`, the rule of "vitamin a" is one of "vitamin".
-    is_long = has([*SEVERAL[len(SINGLE) :], "vitamin"]) and {"graph", "flat"} & {*asked, *kept}
+    is_long = has([*SEVERAL[len(SINGLE) :], "vitamin"]) and {"graph", "flat", "forms"} & {*asked, *kept}
     if is_phrase and re.search("all|box", kind) and (stop_words[-1] or stop_words[0] and "prefix" in kind):
         return "a stop word at an end of a phrase"
     if is_long and len(asked) > 1 and asked[1] == "stop" and (any(stop_words) or has(["retinol", "dresser"])):
         return "a stop word in a graph"
     if is_phrase and asked == ["stop", "graph"] != kept and any(stop_words[:-1]) and has([*SEVERAL, "vitamin"]):
         return "a stop word before a synonym"
-    if is_long and in_shingles and (is_phrase and "graph" in asked or "flat" in asked):
+    if is_long and is_phrase and {"graph", "forms"} & {*asked} and (re.search("gram", kind) or kept and in_shingles):
         return "readings in shingles"
-    if "flat" in asked and "retinol a" in text:
-        return "a word twice at one position"
     if {"graph", "flat"} & {*kept} and (is_long and (is_phrase or "prefix" in kind) or "slop" in kind and len({*text.split()}) < len(stop_words)):
         return "indexed synonyms of several words"
     return None
@@ -141,6 +145,26 @@ def repeats_a_word(url, index, product, text):
         if len(set(places)) < len(places):
             return True
     return False
+
+
+def readings(words):
+    """Each way to read some words by the rules of `graph`."""
+    sides = [[side.split(", ") for side in rule.split(" => ")] for rule in SEVERAL]
+    rules = {phrase: rule[-1] for rule in sides for phrase in rule[0]}
+    if not words:
+        return [""]
+    size = max((it for it in range(1, len(words) + 1) if " ".join(words[:it]) in rules), default=1)
+    first = " ".join(words[:size])
+    return [f"{it} {rest}".strip() for it in rules.get(first, [first]) for rest in readings(words[size:])]
+
+
+def hits_of_readings(url, index, text, kind, query):
+    """What a phrase finds if each of its readings is sent by itself, which spares OpenSearch the graph that `stop` has broken."""
+    ((name, body),) = query.items()
+    ((_, options),) = body.items()
+    options = (options if isinstance(options, dict) else {}) | {"analyzer": "kept"}
+    field = "about" if "about" in kind else "title"
+    return {key for it in readings(text.split()) for key in scores(url, index, {name: {field: options | {"query": it}}})}
 
 
 def difference(theirs, ours):
@@ -188,9 +212,15 @@ def compare(urls, name, args):
             continue
         if (reason := excuse(*ANALYSES[name], whole, text, kind)) and isinstance(theirs, dict) and isinstance(ours, dict):
             excused[reason] += bool(difference(theirs, ours))
-            # Even so, a text that has the very words must be found if OpenSearch finds it.
-            theirs = {key: 1 for key in theirs if f" {text} " in f" {text_of(key)} "}
-            ours = {key: 1 for key in ours if key in theirs}
+            if name == "graph stop" and re.fullmatch(r"(phrase|slop)\w* (title|about|box)", kind):
+                # Wherever the two differ, the readings by themselves must give our answer.
+                right = hits_of_readings(urls[0], index, text, kind, query)
+                theirs, ours = (dict.fromkeys(it, 1) for it in [theirs.keys() & ours.keys() | right & {*theirs, *ours}, ours])
+            else:
+                # Even so, a text that has the very words must be found if OpenSearch finds it.
+                typed = f" {text}" if "prefix" in kind else f" {text} "
+                theirs = {key: 1 for key in theirs if typed in f" {text_of(key)} "}
+                ours = {key: 1 for key in ours if key in theirs}
         elif re.search("phrase|slop", kind) and (difference(theirs, ours) or [None])[0] == "scores":
             unlike = [key for key in theirs if difference({key: theirs[key]}, {key: ours[key]})]
             repeating = [key for key in unlike if repeats_a_word(urls[0], index, products[int(key)], text)]

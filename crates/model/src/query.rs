@@ -43,14 +43,15 @@ pub enum Query {
     Best(#[serde(deserialize_with = "recursive")] Vec<Query>, f32),
     /// A query with its scores changed by functions.
     FunctionScore(#[serde(deserialize_with = "recursive")] Box<FunctionScore>),
-    /// Any of these distinct words, scored as if they were one word, as common as the commonest of them.
+    /// Any of these words, scored as if they were one word, as common as the commonest of them. One that is given twice
+    /// counts twice.
     Synonyms(FieldId, Vec<String>),
     /// Words that are spelled nearly as one is.
     Fuzzy(Fuzzy),
     /// One reading of each stretch, in a row in one value of a text field. Scored by BM25, as if it were a word that is
     /// as rare as all of its words together. It neither begins nor ends with a gap.
     Phrase(FieldId, Vec<Stretch>),
-    /// Any of these distinct words, scored as one word of this weight. It is what the engine makes of the above.
+    /// Any of these words, scored as one word of this weight. It is what the engine makes of the above.
     Weighed(FieldId, Vec<String>, Weight),
     /// These versions, ascending, each with its score. Likewise.
     Versions(Vec<(Seq, f32)>),

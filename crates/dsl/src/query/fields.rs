@@ -5,7 +5,7 @@ use super::text::{Manner, Wanted, no_phrase_in};
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction};
 use crate::failure::{Excuse, Failure, Result};
 use crate::json::{self, Object};
-use epochal_model::{Bool, FieldId, Pattern, Query};
+use epochal_model::{Bool, FieldId, Pattern, Query, Reading};
 use epochal_source::Analyzer;
 use std::collections::BTreeMap;
 
@@ -96,9 +96,19 @@ impl Compiler<'_> {
         let query = if fields.are_blended {
             self.blended(fields, wanted, bytes)?
         } else {
-            self.across(fields, bytes, |compiler, name| compiler.in_field(name, wanted))?
+            self.across(fields, bytes, |compiler, name| match compiler.is_beside_its_words(name, fields) {
+                true => compiler.in_field(name, &Wanted { is_beside_its_words: true, ..wanted.clone() }),
+                false => compiler.in_field(name, wanted),
+            })?
         };
         Ok(self.unless_wordless(fields, query))
+    }
+
+    /// Whether a field has the shingles of a `search_as_you_type` that is itself among some fields.
+    fn is_beside_its_words(&self, name: &str, fields: &Fields) -> bool {
+        let schema = self.schema;
+        let words = schema.find(name).and_then(|(_, field)| schema.shingle_fields(field).first().copied());
+        words.map(|id| &schema.field(id).name).is_some_and(|words| words != name && fields.boosts.contains_key(words))
     }
 
     /// `None` if the fields are texts, and none of them has given the query a clause.
@@ -162,32 +172,48 @@ impl Compiler<'_> {
             let clauses_before = self.clauses;
             // Only the analyzer is wanted of it.
             let field = if let Searched::Text(id) = group[0].searched { id } else { FieldId(0) };
-            let query = self.in_text(field, self.text(group[0].name, &wanted.value)?, wanted)?;
+            let text = self.text(group[0].name, &wanted.value)?;
+            let is_a_box =
+                |it: &Member| matches!(it.searched, Searched::Text(id) if schema.field(id).search_box().is_some());
+            let after_gaps = match group.iter().any(is_a_box) {
+                true => self.readings_after_gaps(field, &text, wanted)?,
+                false => Vec::new(),
+            };
+            let query = self.in_text(field, text, wanted)?;
             self.add_clauses((self.clauses - clauses_before) * (group.len() - 1))?;
-            queries.push(self.spread(query, &group, fields, wanted)?);
+            queries.push(self.spread(query, &group, fields, wanted, &after_gaps)?);
         }
         queries.retain(|query| !matches!(query, Query::Best(options, _) if options.is_empty()));
         Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, fields.others) })
     }
 
-    /// Makes a query for one field's words look for each of them in all of a group.
-    fn spread(&mut self, query: Query, group: &[Member], fields: &Fields, wanted: &Wanted) -> Result<Query> {
+    /// Makes a query for one field's words look for each of them in all of a group. The readings that come
+    /// `after_gaps` are not looked for among shingles.
+    fn spread(
+        &mut self,
+        query: Query,
+        group: &[Member],
+        fields: &Fields,
+        wanted: &Wanted,
+        after_gaps: &[Reading],
+    ) -> Result<Query> {
         let mut each = |queries: Vec<Query>| -> Result<Vec<Query>> {
-            queries.into_iter().map(|query| self.spread(query, group, fields, wanted)).collect()
+            queries.into_iter().map(|query| self.spread(query, group, fields, wanted, after_gaps)).collect()
         };
         match query {
             Query::Bool(clauses) => {
                 Ok(Query::Bool(Bool { must: each(clauses.must)?, should: each(clauses.should)?, ..clauses }))
             }
             Query::Best(options, others) => Ok(Query::Best(each(options)?, others)),
-            Query::Delegated(delegated) => self.spread(delegated.asked, group, fields, wanted),
+            Query::Delegated(delegated) => self.spread(delegated.asked, group, fields, wanted, after_gaps),
             Query::Term(_, word) => self.blend(&[word], group, fields),
             Query::Synonyms(_, words) => self.blend(&words, group, fields),
             Query::Phrase(_, stretches) => {
                 let exact = &Wanted { manner: Manner::Phrase, slop: 0, ..wanted.clone() };
+                let follows_a_gap = after_gaps.iter().any(|it| it.iter().eq(stretches.iter().flatten().flatten()));
                 let phrase = |&Member { name, searched, boost }: &Member| match searched {
                     Searched::Text(field) => {
-                        Ok(Query::Boost(self.phrase(field, stretches.clone(), true, exact)?.into(), boost))
+                        Ok(Query::Boost(self.phrase(field, stretches.clone(), !follows_a_gap, exact)?.into(), boost))
                     }
                     _ => self.forgiven(Err(no_phrase_in(name)), fields.is_lenient),
                 };

@@ -81,7 +81,6 @@ impl Compiler<'_> {
         self.meter.spend(COPIES_OF_A_KEYWORD * ways.iter().flatten().map(|word| word.len() + 1).sum::<usize>())?;
         let mut shingles = Vec::from_iter(ways.iter().map(|way| vec![Some(way.join(" "))]));
         shingles.sort_unstable();
-        shingles.dedup();
         Ok(shingles)
     }
 }

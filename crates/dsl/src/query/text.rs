@@ -7,7 +7,9 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, PhrasePrefix, Query, Stretch, Symbol, Variety};
+use epochal_model::{
+    Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, PhrasePrefix, Query, Reading, Stretch, Symbol, Variety,
+};
 use epochal_source::{Analyzer, MAX_SEARCH_COST, Purpose};
 use serde_json::Value as Json;
 use std::ops::Bound;
@@ -49,6 +51,8 @@ pub struct Wanted {
     pub slop: u32,
     /// How many words the unfinished last one of a phrase may stand for.
     pub completions: usize,
+    /// Whether the field at hand has shingles of another that is searched too.
+    pub is_beside_its_words: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -209,7 +213,8 @@ impl<'a> Compiler<'a> {
     }
 
     /// With synonyms of several words, the shingles of each reading are a phrase of their own. If the readings are many,
-    /// the field of the single words stands in, where one phrase holds them all.
+    /// the field of the single words stands in, where one phrase holds them all. Neither is added where it could find
+    /// nothing more, since it would only make the scores differ from OpenSearch's.
     fn or_in_any_reading(
         &mut self,
         query: Query,
@@ -219,6 +224,11 @@ impl<'a> Compiler<'a> {
         wanted: &Wanted,
     ) -> Result<Query> {
         if !(matches!(wanted.manner, Manner::Phrase | Manner::PhraseAsTyped) && analyzer.mixes_readings()) {
+            return Ok(query);
+        }
+        let run = if let Query::Delegated(both) = &query { &both.run } else { &query };
+        let finds_all = wanted.is_beside_its_words || matches!(run, Query::Term(..) | Query::Synonyms(..));
+        if finds_all && self.meter.cluster_version >= ClusterVersion::V10 {
             return Ok(query);
         }
         let other = match self.analyze(|cost| analyzer.shingles_of_each_way(text, MAX_WORDS, cost))? {
@@ -263,7 +273,9 @@ impl<'a> Compiler<'a> {
     }
 
     fn analyzed(&mut self, field: FieldId, analyzer: Analyzer, text: &str, wanted: &Wanted) -> Result<Query> {
-        let stretches = self.stretches(analyzer, text, wanted)?;
+        let counts_repeats = self.meter.cluster_version >= ClusterVersion::V10;
+        let stretches =
+            self.stretches(if counts_repeats { analyzer.with_repeats() } else { analyzer }, text, wanted)?;
         self.of_stretches(field, analyzer, text, stretches, wanted)
     }
 
@@ -306,8 +318,13 @@ impl<'a> Compiler<'a> {
         let is_lone = stretches.len() == 1 && !has_several_words(&stretches[0]) && !has_late_synonyms;
         let last = stretches.len() - 1;
         let mut clauses = Vec::with_capacity(stretches.len());
-        for (number, stretch) in stretches.into_iter().enumerate().filter(|(_, stretch)| !is_gap(stretch)) {
-            clauses.push(self.stretch(field, stretch, wanted, is_unfinished && number == last)?);
+        let mut follows_a_gap = skipped > 0;
+        for (number, stretch) in stretches.into_iter().enumerate() {
+            let is_gap = is_gap(&stretch);
+            if !is_gap {
+                clauses.push(self.stretch(field, stretch, wanted, is_unfinished && number == last, follows_a_gap)?);
+            }
+            follows_a_gap = is_gap;
         }
         match wanted.needs_all {
             _ if is_lone => Ok(clauses.remove(0)),
@@ -324,6 +341,12 @@ impl<'a> Compiler<'a> {
             Manner::Phrase | Manner::PhraseAsTyped => Purpose::Phrase,
         };
         self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, purpose, cost))
+    }
+
+    /// The readings of a text that come straight after a stop word.
+    pub(super) fn readings_after_gaps(&self, field: FieldId, text: &str, wanted: &Wanted) -> Result<Vec<Reading>> {
+        let stretches = self.stretches(self.analyzer_for(field, wanted)?, text, wanted)?.unwrap_or_default();
+        Ok(stretches.windows(2).filter(|pair| is_gap(&pair[0])).flat_map(|pair| pair[1].clone()).collect())
     }
 
     /// Whether the last word of a text is a prefix. One with a space or a stop after it is finished.
@@ -517,7 +540,14 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn stretch(&mut self, field: FieldId, mut stretch: Stretch, wanted: &Wanted, is_unfinished: bool) -> Result<Query> {
+    fn stretch(
+        &mut self,
+        field: FieldId,
+        mut stretch: Stretch,
+        wanted: &Wanted,
+        is_unfinished: bool,
+        follows_a_gap: bool,
+    ) -> Result<Query> {
         if let [reading] = &mut stretch[..]
             && let [Some(word)] = &mut reading[..]
         {
@@ -540,11 +570,13 @@ impl<'a> Compiler<'a> {
         for reading in stretch {
             let mut words: Vec<Stretch> = reading.into_iter().map(|word| vec![vec![word]]).collect();
             should.push(if (words.len() > 1 || is_unfinished) && wanted.keeps_synonyms_whole {
-                self.phrase(field, words, true, exact)?
+                self.phrase(field, words, !follows_a_gap, exact)?
             } else {
                 words.retain(|word| !is_gap(word));
-                let must =
-                    words.into_iter().map(|word| self.stretch(field, word, wanted, false)).collect::<Result<_>>()?;
+                let must = words
+                    .into_iter()
+                    .map(|word| self.stretch(field, word, wanted, false, false))
+                    .collect::<Result<_>>()?;
                 Query::Bool(Bool { must, ..Bool::default() })
             });
         }
@@ -594,6 +626,7 @@ impl Wanted {
             fuzziness: lengths.map(|_| fuzziness),
             slop,
             completions: fuzziness.max_words,
+            is_beside_its_words: false,
         })
     }
 }

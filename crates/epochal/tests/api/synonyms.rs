@@ -182,3 +182,92 @@ fn an_index_and_a_point_in_time_keep_their_answers_through_an_upgrade() {
         assert_eq!(ids(&server.client().post("/_search", search.clone()).ok()), expected, "{search}");
     }
 }
+
+/// Each text is its own id. Only those that begin with "nightstand" are in `twice`, since OpenSearch refuses the others there.
+fn load_with_stems(client: &Client) {
+    let rules = ["ny, new york, big apple city", "rug, rugs, carpet", "nightstand, bedside table"];
+    let of = |filters: &[&str]| json!({"tokenizer": "standard", "filter": filters});
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym_graph", "synonyms": rules}},
+        "analyzer": {"kept": of(&["stop", "porter_stem"]), "asked": of(&["same", "stop", "porter_stem"]), "both": of(&["same"])},
+    });
+    let field = |kind| json!({"type": kind, "analyzer": "kept", "search_analyzer": "asked"});
+    let twice = json!({"type": "search_as_you_type", "analyzer": "both"});
+    let nested = json!({"type": "nested", "properties": {"other": field("text")}});
+    let properties = json!({"box": field("search_as_you_type"), "other": field("text"), "twice": twice, "c": nested});
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    let lines = STEMMED.iter().flat_map(|it| {
+        let twice = it.starts_with("nightstand").then_some(it);
+        [json!({"index": {"_id": it}}), json!({"box": it, "other": it, "twice": twice, "c": {"other": it}})]
+    });
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+}
+
+const STEMMED: [&str; 6] = [
+    "new york rug",
+    "red rug of big apple city",
+    "nightstand ny oak",
+    "bedside table new york",
+    "nightstand of chairs",
+    "nightstand chairs",
+];
+
+/// Takes the score of each of [`STEMMED`] up to the last hit, with 0 for no hit.
+fn assert_scores(client: &Client, query: Value, expected: &[f64]) {
+    let answer = client.post("/shop/_search", json!({"query": query})).ok();
+    for (text, expected) in STEMMED.into_iter().zip(expected.iter().chain(std::iter::repeat(&0.0))) {
+        let score = hits(&answer).iter().find(|hit| hit["_id"] == text).and_then(|hit| hit["_score"].as_f64());
+        assert!((score.unwrap_or(0.0) - expected).abs() < 1e-5, "{query}: {text} has {score:?}");
+    }
+}
+
+#[test]
+fn a_synonym_after_a_stop_word_is_scored_by_its_words_and_not_by_their_shingle() {
+    let server = Server::start();
+    let client = server.client();
+    load_with_stems(&client);
+    let scores = [0.956_615, 1.698_363, 0.715_610, 0.845_044];
+    assert_scores(&client, json!({"match": {"box": "of new york"}}), &scores);
+    let across = json!({"query": "of new york", "type": "cross_fields", "fields": ["box^2", "other"]});
+    assert_scores(&client, json!({"multi_match": across}), &scores.map(|it| 2.0 * it));
+}
+
+#[test]
+fn a_word_that_is_twice_at_one_position_counts_twice() {
+    let server = Server::start();
+    let client = server.client();
+    load_with_stems(&client);
+    assert_scores(&client, json!({"match": {"other": "rug"}}), &[0.653_181, 0.553_402]);
+    assert_scores(
+        &client,
+        json!({"nested": {"path": "c", "query": {"match": {"c.other": "rug"}}}}),
+        &[0.653_181, 0.553_402],
+    );
+    assert_scores(&client, json!({"match_phrase": {"other": "red rugs"}}), &[0.0, 1.322_901]);
+    let among_prefixes = json!({"match_phrase": {"twice._index_prefix": "nightstand"}});
+    assert_scores(&client, among_prefixes, &[0.0, 0.0, 0.381_045, 0.0, 0.347_162, 0.347_162]);
+}
+
+#[test]
+fn the_readings_of_shingles_raise_no_score_where_they_can_add_no_hit() {
+    let server = Server::start();
+    let client = server.client();
+    load_with_stems(&client);
+    assert_scores(
+        &client,
+        json!({"match_phrase": {"box._2gram": "new york"}}),
+        &[0.483_215, 0.519_808, 0.0, 0.404_382],
+    );
+    let both = json!({"query": "nightstand ny", "type": "phrase", "fields": ["box", "box._2gram"], "tie_breaker": 0.5});
+    assert_scores(&client, json!({"multi_match": both}), &[0.0, 0.0, 5.572_276, 4.922_378]);
+}
+
+/// OpenSearch loses the gap, and so finds "nightstand chairs" in place of the very words. Without synonyms it does as here.
+#[test]
+fn a_phrase_keeps_the_gap_after_a_synonym_of_several_words() {
+    let server = Server::start();
+    let client = server.client();
+    load_with_stems(&client);
+    let answer = client.post("/shop/_search", json!({"query": {"match_phrase": {"other": STEMMED[4]}}})).ok();
+    assert_eq!(Vec::from_iter(hits(&answer).iter().map(|hit| &hit["_id"])), [STEMMED[4]]);
+}

@@ -76,9 +76,10 @@ impl Check {
             let filter = Vec::from_iter(may_have_positions.then_some(Query::WithoutPositions));
             Query::Bool(Bool { must: vec![query], filter, ..Bool::default() })
         };
+        let phrase = Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight);
         Ok(Check {
             field: id,
-            test: Test::Phrase(Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight)),
+            test: Test::Phrase(if may_have_positions { phrase } else { phrase.among_prefixes() }),
             candidates: without_positions(crate::phrase::with_words(id, stretches)),
             upper_bound: without_positions(phrase::upper_bound(id, stretches, slop, weight)),
         })

@@ -39,6 +39,18 @@ impl Words {
     fn has(&self, position: usize, word: u32) -> bool {
         self.first[position].is_some_and(|first| first == word || self.others.binary_search(&(position, word)).is_ok())
     }
+
+    /// Those of the `others` that are in a text.
+    fn others_in(&self, text: &Range<usize>) -> &[(usize, u32)] {
+        let [first, beyond] = [text.start, text.end].map(|end| self.others.partition_point(|it| it.0 < end));
+        &self.others[first..beyond]
+    }
+
+    /// Each word of a text that its position has had before.
+    fn repeats(&self, text: &Range<usize>) -> impl Iterator<Item = (usize, u32)> {
+        let alike = self.others_in(text).chunk_by(|a, b| a == b);
+        alike.flat_map(|it| it.iter().copied().skip(usize::from(self.first[it[0].0] != Some(it[0].1))))
+    }
 }
 
 /// A phrase whose words are numbers, which are quick to compare.
@@ -48,6 +60,8 @@ pub struct Phrase {
     slop: u32,
     filled: Vec<FilledPlace>,
     weight: Weight,
+    /// Whether an occurrence counts as often as its position has its first word.
+    counts_repeats: bool,
     /// The most that it takes to tell whether an occurrence begins at some word.
     comparisons: usize,
 }
@@ -69,7 +83,12 @@ impl Phrase {
         }
         let filled = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions);
         let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
-        Phrase { numbers, stretches, slop, filled, weight, comparisons: comparisons.max(1) }
+        Phrase { numbers, stretches, slop, filled, weight, counts_repeats: false, comparisons: comparisons.max(1) }
+    }
+
+    /// The same in the prefixes of a `search_as_you_type`, where Lucene counts a word once for each shingle that it begins.
+    pub fn among_prefixes(self) -> Phrase {
+        Phrase { counts_repeats: true, ..self }
     }
 
     /// Its score in a document, if it is there.
@@ -124,6 +143,11 @@ impl Phrase {
             yielder.spend(starts.len() * self.comparisons).await?;
             frequency += occurrences(&self.stretches, has, starts).count() as u32;
         }
+        for (start, first) in Vec::from_iter(words.repeats(&text).take_while(|_| self.counts_repeats)) {
+            yielder.spend(self.comparisons).await?;
+            let has = |position, word: &u32| if position == start { *word == first } else { has(position, word) };
+            frequency += occurrences(&self.stretches, has, start..start + 1).count() as u32;
+        }
         Ok(frequency)
     }
 
@@ -138,11 +162,9 @@ impl Phrase {
         for (place, stretch) in self.stretches.iter().enumerate().filter(|(_, stretch)| stretch[0][0].is_some()) {
             stretch.iter().flatten().flatten().for_each(|&word| *fills.entry(word).or_default() |= 1 << place);
         }
-        let start = text.start;
-        let [first, beyond] =
-            [start, text.end].map(|end| words.others.partition_point(|&(position, _)| position < end));
+        let (start, others) = (text.start, words.others_in(&text));
         let mut text: Vec<u64> = words.first[text].iter().map(|word| word.map_or(0, |word| fills[&word])).collect();
-        words.others[first..beyond].iter().for_each(|(position, word)| text[position - start] |= fills[word]);
+        others.iter().for_each(|(position, word)| text[position - start] |= fills[word]);
         yielder.spend(self.comparisons + self.filled.len() * text.len()).await?;
         let mut frequency = 0.0;
         for window in windows(&text, &self.filled) {

@@ -10,7 +10,6 @@ use epochal_model::{
     Slot, SortBy, SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
 };
 use fastrand::Rng;
-use std::collections::BTreeSet;
 use std::ops::Bound;
 
 const WORDS: u32 = 200;
@@ -314,7 +313,7 @@ impl Random {
     fn rewritten(&mut self) -> Query {
         let text = self.field(|field| field.kind == FieldKind::Text);
         match self.rng.usize(..6) {
-            0 => Query::Synonyms(text, Vec::from_iter((0..3).map(|_| self.word()).collect::<BTreeSet<_>>())),
+            0 => Query::Synonyms(text, Vec::from_iter((0..3).map(|_| self.word()))),
             1 => {
                 let mut stretches: Vec<Stretch> = (0..self.pick(&[2, 2, 3])).map(|_| self.stretch()).collect();
                 stretches.splice(1..1, self.pick(&[None, None, Some(vec![vec![None]])]));

@@ -20,7 +20,12 @@ pub enum Purpose {
 
 /// Cuts the graph wherever no word spans the cut, and lists the ways through each part. Every position must have an
 /// edge. `None` if those ways have more than `most` words, or cost too much.
-pub(super) fn stretches(mut edges: Vec<Vec<Edge>>, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
+pub(super) fn stretches(
+    mut edges: Vec<Vec<Edge>>,
+    most: usize,
+    keeps_repeats: bool,
+    meter: &CostMeter,
+) -> Option<Vec<Stretch>> {
     let mut stretches = Vec::with_capacity(edges.len());
     let mut words = 0;
     let mut start = 0;
@@ -36,12 +41,17 @@ pub(super) fn stretches(mut edges: Vec<Vec<Edge>>, most: usize, meter: &CostMete
             part => readings(part, most.checked_sub(words)?, meter)?,
         };
         words += stretch.iter().map(Vec::len).sum::<usize>();
-        stretch.sort_unstable();
-        stretch.dedup();
+        sort(&mut stretch, keeps_repeats);
         stretches.push(stretch);
         start = end;
     }
     Some(stretches)
+}
+
+/// Puts the readings in order. A gap is never repeated.
+pub(super) fn sort(stretch: &mut Stretch, keeps_repeats: bool) {
+    stretch.sort_unstable();
+    stretch.dedup_by(|a, b| a == b && !(keeps_repeats && has_words(a)));
 }
 
 fn readings(edges: &[Vec<Edge>], most: usize, meter: &CostMeter) -> Option<Vec<Reading>> {
@@ -119,8 +129,7 @@ pub(super) fn without_remnants(
             meter.charge(tied.iter().flatten().map(String::len).sum()).ok()?;
             stretch.push(tied);
         }
-        stretch.sort_unstable();
-        stretch.dedup();
+        sort(stretch, remnants.is_empty());
     }
     Some(stretches)
 }

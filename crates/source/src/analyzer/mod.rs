@@ -78,6 +78,8 @@ pub struct Analyzer<'a> {
     leading_gaps: LeadingGaps,
     /// Whether it reads searches of documents that have been given their synonyms too.
     meets_synonyms: bool,
+    /// Whether a stretch has a reading as often as the filters give it.
+    keeps_repeats: bool,
 }
 
 impl<'a> From<&'a Pipeline> for Analyzer<'a> {
@@ -107,6 +109,7 @@ impl<'a> Analyzer<'a> {
         has_wide_synonyms: false,
         leading_gaps: LeadingGaps::Joined,
         meets_synonyms: false,
+        keeps_repeats: false,
     };
 
     /// One that the index defines, or one that is built in.
@@ -189,7 +192,13 @@ impl<'a> Analyzer<'a> {
         can_differ.then_some(Analyzer { follows_readings: true, ..self })
     }
 
-    /// The name of that. See [`prefer_default_search`](crate::prefer_default_search) for why this is not OpenSearch's order.
+    /// The same, but a reading that its filters give twice is twice in its stretch, and so counts twice as in Lucene.
+    /// Two synonyms with one stem are such readings.
+    pub fn with_repeats(self) -> Analyzer<'a> {
+        Analyzer { keeps_repeats: true, ..self }
+    }
+
+    /// The name of the one for searches. See [`prefer_default_search`](crate::prefer_default_search) for why this is not OpenSearch's order.
     pub fn name_for_searches<'f>(schema: &Schema, field: &'f Field) -> &'f str {
         let of_index = Analyzer::named(schema, "default_search").map(|_| "default_search");
         field.search_analyzer().or(field.analyzer.as_deref()).or(of_index).unwrap_or("default")
@@ -337,7 +346,7 @@ impl<'a> Analyzer<'a> {
             }
             let mut own = BTreeSet::new();
             let stretches = self.by_position(text, most, purpose, meter, |word| _ = own.insert(word.to_owned()))?;
-            return Some(synonyms::tidied(synonyms::told_apart(stretches, &own), purpose));
+            return Some(synonyms::tidied(synonyms::told_apart(stretches, &own), purpose, self.keeps_repeats));
         };
 
         let words =
@@ -357,7 +366,7 @@ impl<'a> Analyzer<'a> {
             };
             later.run(&word, meter, &mut keep).ok()?;
         }
-        Some(synonyms::tidied(replaced, purpose))
+        Some(synonyms::tidied(replaced, purpose, self.keeps_repeats))
     }
 
     /// Whether a text's own words count beside its synonyms, even if a filter drops some. They need not where a
@@ -368,7 +377,7 @@ impl<'a> Analyzer<'a> {
             && !self.filters.iter().any(|it| matches!(it, WordFilter::Delimit(_)))
     }
 
-    /// The stretches that its tokens make, each with its distinct readings. It notes the words that are no synonyms.
+    /// The stretches that its tokens make. It notes the words that are no synonyms.
     fn by_position(
         self,
         text: &str,
@@ -411,7 +420,7 @@ impl<'a> Analyzer<'a> {
         } else if is_graph && purpose == Purpose::Phrase {
             graph::replace_dropped_first_parts(&mut edges);
         }
-        graph::stretches(edges, most, meter)
+        graph::stretches(edges, most, self.keeps_repeats, meter)
     }
 }
 

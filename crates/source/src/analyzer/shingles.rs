@@ -127,7 +127,7 @@ impl Analyzer<'_> {
             }
         }
         let rows = Vec::from_iter(ways.iter().map(|way| row(way, self.shingles)).filter(|row| !row.is_empty()));
-        Some(if rows.is_empty() { Vec::new() } else { synonyms::distinct(rows) })
+        Some(if rows.is_empty() { Vec::new() } else { synonyms::in_order(rows, false) })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Synonyms, which give a part of a search's text several readings.
 
-use super::graph::{Purpose, ends_in_a_word, has_words, prefer};
+use super::graph::{Purpose, ends_in_a_word, has_words, prefer, sort};
 use super::{Sink, Source, Token, TokenType};
 use epochal_model::{AnalysisRules, Error, Reading, Stretch};
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,7 +74,7 @@ pub(super) fn longest_rule<'a, 'w, T>(
 ///
 /// As in Lucene, a synonym does not count without its first word, nor at the end of the text without its last. The text's
 /// own words always count, so that it finds itself.
-pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose) -> Vec<Stretch> {
+pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose, keeps_repeats: bool) -> Vec<Stretch> {
     let is_no_gap = |synonyms: &Vec<Synonym>| synonyms.iter().any(|it| has_words(&it.words));
     let (first, last) = (replaced.iter().position(is_no_gap), replaced.iter().rposition(is_no_gap));
     let is_phrase = matches!(purpose, Purpose::Phrase | Purpose::SloppyPhrase);
@@ -88,15 +88,14 @@ pub(super) fn tidied(replaced: Vec<Vec<Synonym>>, purpose: Purpose) -> Vec<Stret
             while words.pop_if(|word| word.is_none() && (is_last || !is_phrase)).is_some() {}
             words.drain(..words.iter().take_while(|word| word.is_none() && (is_first || !is_phrase)).count());
         }
-        stretches.extend(distinct(synonyms.into_iter().map(|it| it.words).collect()));
+        stretches.extend(in_order(synonyms.into_iter().map(|it| it.words).collect(), keeps_repeats));
     }
     stretches
 }
 
 /// Later filters may have made readings alike. A lone reading is a stretch for each word.
-pub(super) fn distinct(mut stretch: Stretch) -> Vec<Stretch> {
-    stretch.sort_unstable();
-    stretch.dedup();
+pub(super) fn in_order(mut stretch: Stretch, keeps_repeats: bool) -> Vec<Stretch> {
+    sort(&mut stretch, keeps_repeats);
     match stretch.len() {
         0 => vec![vec![vec![None]]],
         1 => stretch.into_iter().flatten().map(|word| vec![vec![word]]).collect(),

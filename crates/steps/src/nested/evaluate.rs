@@ -127,7 +127,8 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
                 let similarity = epochal_compat::Since(weight.similarity.0.with_repeats());
                 return bm25(Weight { similarity, ..*weight }, held as f32, values);
             }
-            let frequency = terms(values).filter(|&term| words.iter().any(|word| word.as_bytes() == term)).count();
+            let frequency =
+                terms(values).flat_map(|term| words.iter().filter(move |word| word.as_bytes() == term)).count();
             return bm25(*weight, frequency as f32, values);
         }
         Query::WeighedPhrase(phrase) => {
