@@ -18,6 +18,7 @@ mod regroup;
 mod relay;
 mod repositories;
 mod slices;
+mod stalls;
 mod status;
 mod stored_scripts;
 mod tuning;
@@ -87,6 +88,7 @@ struct Shared {
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
     starts: Starts,
+    stalls: stalls::Stalls,
     joint_fetches: Arc<JointFetches>,
     pool: Arc<Pool>,
     recorder: Arc<read::timeline::Recorder>,
@@ -121,6 +123,7 @@ impl Gateway {
             admission: admission::Admission::new(host),
             turns: Turns::new(),
             starts: Starts::new(host.workers()),
+            stalls: Default::default(),
             joint_fetches: JointFetches::new(host, routes),
             pool: pool.clone(),
             recorder: Arc::default(),
@@ -138,6 +141,7 @@ impl Gateway {
         let gateway = Gateway(shared, None, None, None);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
+        host.spawn(stalls::watch(gateway.0.clone())).detach();
         host.spawn(write::form_batches(gateway.0.clone())).detach();
         gateway
     }

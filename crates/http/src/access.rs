@@ -39,7 +39,7 @@ impl Right {
         let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
         let (index, rest) = split_index(&segments);
         Some(match (method.as_str(), index, rest) {
-            ("GET" | "HEAD", None, ["_epochal", "ready" | "live"]) => return None,
+            ("GET" | "HEAD" | "OPTIONS", None, ["_epochal", "ready" | "live"]) => return None,
 
             ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_analyze"])
             | ("GET" | "POST", Some(_), ["_explain", _])
@@ -63,6 +63,7 @@ impl Right {
                 ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards" | "health" | "aliases", ..],
             )
             | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
+            | ("OPTIONS", None, [])
             | ("GET", Some(_), ["_changes"])
             | ("GET", None, ["_tasks"] | ["_tasks", _])
             | ("GET", _, ["_stats", ..] | ["_mapping", "field", _])
@@ -252,7 +253,7 @@ mod tests {
 
     #[test]
     fn routes_need_the_rights_that_the_documents_say() {
-        let open = "GET /_epochal/ready, HEAD /_epochal/live";
+        let open = "GET /_epochal/ready, HEAD /_epochal/live, OPTIONS /_epochal/ready";
         let read = "GET /, HEAD /shop, POST /shop/_search, POST /_msearch, POST /_mget, GET /shop/_count, \
             GET /shop/_doc/1, HEAD /shop/_source/1, POST /shop/_search/point_in_time, DELETE /_search/point_in_time, \
             GET /_mapping, GET /shop/_settings, GET /_alias/live, GET /_cluster/health/shop, GET /_cat/shards, \

@@ -33,13 +33,12 @@ pub(crate) fn live(request: Request<'_>) -> Result<Reply> {
 /// would do no better.
 pub(crate) fn ready(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    Ok(match request.gateway.is_connected() {
-        true => Reply::ok(&json!({"ready": true})),
-        false => {
-            let body = json!({"ready": false, "reason": "no majority of the coordinator is in reach"});
-            Reply::new(503, body.to_string().into_bytes())
-        }
-    })
+    let reason = match (request.gateway.is_connected(), request.gateway.stands_aside()) {
+        (false, _) => "no majority of the coordinator is in reach",
+        (true, true) => "this gateway keeps stalling, while others do not",
+        (true, false) => return Ok(Reply::ok(&json!({"ready": true}))),
+    };
+    Ok(Reply::new(503, json!({"ready": false, "reason": reason}).to_string().into_bytes()))
 }
 
 /// The `progress` of `/_epochal/status`.

@@ -31,14 +31,15 @@ impl<M: MoreEndpoints> MoreEndpoints for Observatory<M> {
         Some(match route {
             ("GET", Some("metrics"), []) => metrics::scrape(request, traffic, others, Scope::Cluster).boxed(),
             ("GET", Some("metrics"), ["gateway"]) => metrics::scrape(request, traffic, others, Scope::Gateway).boxed(),
-            ("GET" | "HEAD", None, []) => ready(cluster::greet(request, node_name)).boxed(),
+            // HAProxy checks a server with `OPTIONS`, unless it is told otherwise.
+            ("GET" | "HEAD" | "OPTIONS", None, []) => ready(cluster::greet(request, node_name)).boxed(),
             ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).boxed(),
             ("GET", None, ["_cluster", "health", index]) => {
                 async move { cluster::health(request, Some(names::single(index)?)).await }.boxed()
             }
             ("GET", None, ["_epochal", "status"]) => cluster::status(request).boxed(),
-            ("GET" | "HEAD", None, ["_epochal", "live"]) => ready(crate::live(request)).boxed(),
-            ("GET" | "HEAD", None, ["_epochal", "ready"]) => ready(crate::ready(request)).boxed(),
+            ("GET" | "HEAD" | "OPTIONS", None, ["_epochal", "live"]) => ready(crate::live(request)).boxed(),
+            ("GET" | "HEAD" | "OPTIONS", None, ["_epochal", "ready"]) => ready(crate::ready(request)).boxed(),
             ("GET", None, ["_epochal", "console"]) => ready(console::file(request, None)).boxed(),
             ("GET", None, ["_epochal", "console", name]) => ready(console::file(request, Some(name))).boxed(),
             ("GET", index, ["_stats", metrics @ ..]) if metrics.len() < 2 => {

@@ -27,6 +27,7 @@ mod seeds;
 mod sick_nodes;
 mod speculation;
 mod splits;
+mod stalling_gateways;
 mod stepping_down;
 mod tail;
 mod timeouts;
