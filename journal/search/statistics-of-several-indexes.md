@@ -38,3 +38,23 @@ The first try took only `Query::None` for a query that matches nothing. A `match
 All that are left have one word twice, once exactly and once with a typo allowed. Lucene merges those two clauses, with or without the parameter, which is a listed difference.
 
 As with any score, the statistics are of whole indexes, whatever the filter of an alias or of a key. An index that a key does not cover is not searched, and so adds nothing.
+
+## Indexes that lack the words
+
+Six of 650 other random searches still differed, and the guess was that OpenSearch rewrites them for each shard. The searches had not been kept. So the indexes were made tiny, with 8 to 200
+documents each, where one often lacks a search's words. Then 48 of 1,500 differed, none of them without the parameter. OpenSearch's `explain` gives the counts that it used, which showed these rules.
+
+| An index | OpenSearch adds | We added |
+| --- | --- | --- |
+| Has no word to finish a phrase's prefix | Its documents, and the earlier words | Nothing. This one was plainly wrong: the score was not that of one index either. |
+| Has none of a phrase's words | Nothing, unless a synonym makes it a query of spans | Its documents |
+| Has no spelling of a required fuzzy word, even in a filter, or of one that allows no edit | Nothing for the whole `bool` | The other clauses |
+| Has only spellings so unlike that they score 0 | Nothing for those | Their counts |
+| Has the words of the negative side of a `boosting` | Those too | Nothing |
+| Has no number, date or point in a required range | Nothing for the whole `bool` | All |
+
+All but the last are now as in OpenSearch. The last is a listed difference: Lucene goes by the extremes of a shard's points, which include deleted documents, so its score depends on when segments were merged. Ours is that of one index.
+
+Two guesses were wrong. A phrase prefix without completions does not rule its `bool` out, since OpenSearch hides that from Lucene's rewriting. Nor does a `nested` query whose inside is ruled out.
+
+`testing/differential/pooled.py` is that comparison.

@@ -20,7 +20,7 @@ showed excluded fields. And a synonym that begins with a stop word lost its gap.
 | Subject | What was tried |
 | --- | --- |
 | Excluded fields | About 200 requests on each of ten indexes, compared with OpenSearch by which marked values came back. Also with limited keys. |
-| `dfs_query_then_fetch` | 2,400 random searches, of which the server refuses about a third for several indexes. Scores differed beside a range that rules out an index, and in 6 of some 650 others: fuzzy words, prefixes of phrases, and a sloppy phrase of one word twice. The guess is that OpenSearch rewrites most of these for each shard, which was not confirmed. |
+| `dfs_query_then_fetch` | 2,400 random searches, of which the server refuses about a third for several indexes. Scores differed beside a range that rules out an index, and in 6 of some 650 others: fuzzy words, prefixes of phrases, and a sloppy phrase of one word twice. They were [traced later](../search/statistics-of-several-indexes.md#indexes-that-lack-the-words). |
 | Names | 900 random lists with exclusions on seven endpoints, all as in OpenSearch. Of 60 deletions by a list, none deleted more than OpenSearch did. |
 | Clocks | The backup's gateway an hour ahead or 20 s behind while a member was down. Each time was restored rightly or refused. |
 | Copies | Under load: of a frozen cluster, with a member down or empty, with a seed of the original's, and at version 9 |

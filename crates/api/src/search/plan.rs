@@ -27,17 +27,23 @@ pub struct Plan {
 impl Plan {
     /// Leaves the body whole, as a read that is tried again may meet another mapping.
     pub fn new(body: &SearchBody, schema: &Schema, meter: Meter) -> Result<Plan> {
-        meter.spend(COPIES_OF_A_BODY * body.bytes)?;
-        in_proportion_to(body.bytes, || Plan::compile(body, schema, meter))
+        in_proportion_to(body.bytes, || Plan::compile(body, schema, meter, false))
     }
 
-    fn compile(body: &SearchBody, schema: &Schema, meter: Meter) -> Result<Plan> {
+    /// One that is not run, but says which statistics the search would score by.
+    pub fn for_statistics(body: &SearchBody, schema: &Schema, meter: Meter) -> Result<Plan> {
+        in_proportion_to(body.bytes, || Plan::compile(body, schema, meter, true))
+    }
+
+    fn compile(body: &SearchBody, schema: &Schema, meter: Meter, is_for_statistics: bool) -> Result<Plan> {
+        meter.spend(COPIES_OF_A_BODY * body.bytes)?;
         check_window((body.from + body.size) as u64, result_window(schema))?;
         if body.within.is_some() && body.fields.scripts.is_some() {
             return Err(Failure::illegal("[script_fields] are not supported for nested objects"));
         }
         let mut parts = body.outer.as_ref().map(|outer| outer.parts.clone()).unwrap_or_default();
         parts.respelled = body.respelled.clone();
+        parts.is_for_statistics = is_for_statistics;
         let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
         let query = match &body.query {
             Some(query) => compile(query.clone())?,

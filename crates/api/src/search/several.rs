@@ -40,7 +40,8 @@ pub async fn scoring_reader<'a>(
     for index in indexes {
         let scratch = reader.account().part();
         let meter = meter_of(reader).on(&scratch);
-        let mut plan = lookups::compile(reader, index, meter, |meter| Plan::new(body, &index.schema, meter)).await?;
+        let mut plan =
+            lookups::compile(reader, index, meter, |meter| Plan::for_statistics(body, &index.schema, meter)).await?;
         let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, meter, &mut plan.parts)?;
         let queries = Vec::from_iter([&plan.search.query].into_iter().chain(rescorers.iter().map(|it| &it.query)));
         statistics.add(reader.scoring_statistics(index, &queries).await?);

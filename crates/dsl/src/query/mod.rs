@@ -54,6 +54,9 @@ pub struct Parts {
     pub passed_over: Option<Failure>,
     /// The bits of the doubles that are refused for a word or a keyword, since they were written otherwise.
     pub respelled: Arc<BTreeSet<u64>>,
+    /// Set beforehand if the query will only gather statistics. A fuzzy word then stays one even if it allows no edit,
+    /// and the negative side of a `boosting` is scored, as both are in Lucene.
+    pub is_for_statistics: bool,
     /// Those that have a `_name`.
     pub named: Vec<(String, Query)>,
     /// The lists of nested objects that each hit is to have.

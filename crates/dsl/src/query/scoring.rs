@@ -66,7 +66,7 @@ impl Compiler<'_> {
     pub(super) fn boosting(&mut self, options: &mut Object) -> Result<Query> {
         self.require_documents("boosting")?;
         let query = self.query(options.require("positive")?)?;
-        let filter = self.inner(options.require("negative")?, false)?;
+        let filter = self.inner(options.require("negative")?, self.scoring && self.parts.is_for_statistics)?;
         let weight = boost("negative_boost", options.require("negative_boost")?)?;
         let functions = vec![WeightedFunction { filter, function: Function::Constant(1.0), weight }];
         Ok(if self.scoring {

@@ -594,6 +594,9 @@ impl<'a> Compiler<'a> {
         let Fuzziness { lengths, swaps, fixed, max_words } = *fuzziness;
         // As in OpenSearch, nothing is near the empty word, or an empty search box would find every short keyword.
         match lengths.iter().filter(|&&least| length >= least.max(1)).count() as u8 {
+            0 if self.parts.is_for_statistics => {
+                Ok(Query::Fuzzy(Fuzzy { field, word, edits: 0, swaps, fixed: length, max_words }))
+            }
             0 => Ok(Query::Term(field, word)),
             edits => {
                 // Lucene takes no more for a fuzzy word, whatever is asked.

@@ -256,6 +256,36 @@ fn an_index_of_doubles_rounds_no_key_of_another() {
     assert_eq!(found["aggregations"]["a"]["buckets"][0], json!({"key": (1_i64 << 62) + 2, "doc_count": 2}));
 }
 
+/// The scores are OpenSearch 3.9's. Each comment says what the second index adds to the statistics.
+#[test]
+fn under_dfs_an_index_that_cannot_match_adds_what_it_does_in_opensearch() {
+    let server = Server::start();
+    let client = server.client();
+    let fields = json!({"title": "text"});
+    let part = |titles: &[&str]| (fields.clone(), titles.iter().map(|title| json!({"title": title})).collect());
+    let parts = [part(&["oak table big", "pine lamp"]), part(&["oak chair", "red chair", "tall red lamp"])];
+    load(&client, fields.clone(), &parts);
+    let words = |kind: &str, text: &str| json!({kind: {"title": text}});
+    let fuzzy =
+        |text: &str, edits: u8| json!({"match": {"title": {"query": text, "fuzziness": edits, "operator": "and"}}});
+    let phrase = words("match_phrase", "table big");
+    for (query, score) in [
+        // Its documents, and those of them with the words before the prefix.
+        (words("match_phrase_prefix", "oak tab"), 0.93269),
+        // Its documents, by the negative side.
+        (json!({"boosting": {"positive": phrase, "negative": words("match", "red"), "negative_boost": 0.5}}), 1.14334),
+        // Nothing, in each of these.
+        (phrase, 0.58248),
+        (fuzzy("oak tabel", 1), 0.52423),
+        (fuzzy("big", 0), 0.29124),
+        (json!({"bool": {"must": words("match", "oak"), "filter": fuzzy("tabel", 1)}}), 0.29124),
+    ] {
+        let answer = client.post("/part*/_search?search_type=dfs_query_then_fetch", json!({"query": query})).ok();
+        let found = answer["hits"]["max_score"].as_f64().unwrap();
+        assert!((found - score).abs() < 1e-4, "{query} scores {found}");
+    }
+}
+
 #[test]
 fn dfs_query_then_fetch_scores_as_one_index_does() {
     let server = Server::start();

@@ -201,11 +201,15 @@ pub fn upper_bound(field: FieldId, stretches: &[Stretch], slop: u32, weight: Wei
     Query::Bool(Bool { must, filter: vec![with_words(field, &others)], ..Bool::default() })
 }
 
-/// The words whose rarities add up to a phrase's. Lucene counts a word twice if it is there twice, except in the kind of
-/// query that it makes when a synonym is itself a phrase.
+/// Whether a synonym in it is itself a phrase. Lucene then makes a query of spans, which it weighs by other rules.
+pub fn is_of_spans(stretches: &[Stretch]) -> bool {
+    stretches.iter().any(|stretch| stretch.len() > 1 && stretch.iter().any(|reading| reading.len() > 1))
+}
+
+/// The words whose rarities add up to a phrase's. Lucene counts a word twice if it is there twice, except among spans.
 pub fn weighed_words(stretches: &[Stretch]) -> Vec<&String> {
     let mut words: Vec<&String> = stretches.iter().flatten().flatten().flatten().collect();
-    if stretches.iter().any(|stretch| stretch.len() > 1 && stretch.iter().any(|reading| reading.len() > 1)) {
+    if is_of_spans(stretches) {
         words.sort_unstable();
         words.dedup();
     }

@@ -2,12 +2,14 @@
 //!
 //! Each index first [gathers](Searcher::gather) how common the words are that its own queries score. The sums then
 //! [take the place](Searcher::weight) of its own. As in Lucene, an index adds nothing for a word that it does not look for,
-//! and a word that it weighs as another, such as a misspelling, it also counts as that other.
+//! and a word that it weighs as another, such as a misspelling, it also counts as that other. Nor does it add anything for a
+//! part of the query that its dictionary rules out, as that of a required fuzzy word without a spelling does.
 
 use super::compile::{field, similarity};
+use super::phrase::is_of_spans;
 use super::{Groups, Searcher};
 use crate::score::FieldStatistics;
-use epochal_model::{Bool, BoostMode, Error, FieldId, Query, Weight};
+use epochal_model::{Bool, BoostMode, Error, FieldId, Fuzzy, LoosePhrase, Query, Weight};
 use futures::future::{BoxFuture, FutureExt, try_join};
 use std::collections::BTreeMap;
 
@@ -41,8 +43,14 @@ impl PooledStatistics {
     }
 }
 
-/// The words that some queries score, each with how many documents are taken to have it, unless that is how many do.
-type Gathered = BTreeMap<FieldId, BTreeMap<String, Option<u64>>>;
+/// What a part of a query wants to know about a field.
+struct Wanted {
+    field: FieldId,
+    /// Each with how many documents are taken to have it, unless that is how many do.
+    words: Vec<(String, Option<u64>)>,
+    /// Whether the field's totals count even if no document has one of the words. For a plain phrase they do not.
+    counts_anyway: bool,
+}
 
 impl<G: Groups> Searcher<'_, G> {
     /// The weight of a word, given this index's own statistics.
@@ -63,94 +71,131 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// This index's share of the statistics by which some queries score.
     pub(super) async fn gather(&self, queries: &[&Query]) -> Result<PooledStatistics, Error> {
-        let mut gathered = Gathered::new();
+        let mut by_field = BTreeMap::<FieldId, (BTreeMap<String, Option<u64>>, bool)>::new();
         for query in queries {
-            self.gather_into(query, &mut gathered).await?;
+            for wanted in self.wanted_by(query, true).await?.into_iter().flatten() {
+                let (words, counts_anyway) = by_field.entry(wanted.field).or_default();
+                // If a word is counted in two ways, the later one holds for both.
+                words.extend(wanted.words);
+                *counts_anyway |= wanted.counts_anyway;
+            }
         }
         let mut statistics = PooledStatistics::default();
-        for (id, words) in gathered {
+        for (id, (words, counts_anyway)) in by_field {
             let open = Vec::from_iter(words.iter().filter(|(_, count)| count.is_none()).map(|(word, _)| word.clone()));
             let (counts, (_, totals)) = try_join(self.count_holders(id, &open), self.statistics_of(id, "")).await?;
             let mut holders = BTreeMap::from_iter(open.into_iter().zip(counts));
             holders.extend(words.into_iter().filter_map(|(word, count)| Some((word, count?))));
             holders.retain(|_, count| *count > 0);
-            statistics.0.insert(self.index.schema.field(id).name.clone(), OfField { totals, holders });
+            if counts_anyway || !holders.is_empty() {
+                statistics.0.insert(self.index.schema.field(id).name.clone(), OfField { totals, holders });
+            }
         }
         Ok(statistics)
     }
 
-    /// If a word is counted in two ways, the later one holds for both.
-    fn gather_into<'a>(&'a self, query: &'a Query, gathered: &'a mut Gathered) -> BoxFuture<'a, Result<(), Error>> {
-        let gather = async move {
-            let (id, words): (FieldId, Vec<String>) = match query {
-                Query::Term(id, word) => (*id, vec![word.clone()]),
-                Query::Synonyms(id, words) => (*id, words.clone()),
+    /// `None` if the query is ruled out in this index, as Lucene's rewriting would find.
+    fn wanted_by<'a>(&'a self, query: &'a Query, is_scored: bool) -> BoxFuture<'a, Result<Option<Vec<Wanted>>, Error>> {
+        let of_words = move |id: FieldId, words: Vec<&String>, counts_anyway| {
+            let words = words.into_iter().map(|word| (word.clone(), None)).collect();
+            let is_wanted = is_scored && field(self.index, id)?.indexed;
+            Ok(Some(Vec::from_iter(is_wanted.then_some(Wanted { field: id, words, counts_anyway }))))
+        };
+        let wanted = async move {
+            match query {
+                Query::None => Ok(None),
+                Query::Term(id, word) => of_words(*id, vec![word], true),
+                Query::Synonyms(id, words) => of_words(*id, words.iter().collect(), true),
                 Query::Phrase(id, stretches) => {
-                    (*id, stretches.iter().flatten().flatten().flatten().cloned().collect())
+                    of_words(*id, stretches.iter().flatten().flatten().flatten().collect(), is_of_spans(stretches))
                 }
-                Query::LoosePhrase(loose) if loose.completions.is_none() => (loose.field, loose.places.concat()),
-                Query::LoosePhrase(loose) => return self.gather_into(&self.completed(loose).await?, gathered).await,
-                Query::PhrasePrefix(phrase) => {
-                    return self.gather_into(&self.words_weighing(phrase).await?, gathered).await;
+                Query::LoosePhrase(LoosePhrase { field, places, completions: None, .. }) => {
+                    of_words(*field, places.iter().flatten().collect(), false)
+                }
+                Query::LoosePhrase(loose) => match (self.completed(loose).await?, loose.places.split_last()) {
+                    // The words before a prefix count even in an index that has no word to finish it.
+                    (Query::None, Some((_, earlier @ [_, ..]))) => {
+                        let is_one_place = earlier.iter().filter(|words| !words.is_empty()).count() == 1;
+                        of_words(loose.field, earlier.iter().flatten().collect(), is_one_place)
+                    }
+                    (completed, _) => self.wanted_by(&completed, is_scored).await,
+                },
+                Query::PhrasePrefix(phrase) if is_scored => {
+                    let words = self.wanted_by(&self.words_weighing(phrase).await?, is_scored).await?;
+                    Ok(Some(words.into_iter().chain(of_words(phrase.field, Vec::new(), true)?).flatten().collect()))
                 }
                 Query::Fuzzy(fuzzy) if field(self.index, fuzzy.field)?.indexed => {
-                    (fuzzy.field, self.nearest_words(fuzzy).await?.into_iter().map(|(word, _)| word).collect())
+                    Ok(self.wanted_by_fuzzy(fuzzy).await?.map(|wanted| Vec::from_iter(is_scored.then_some(wanted))))
                 }
-                Query::Blended(words, _) => {
-                    words.iter().for_each(|(id, ..)| _ = gathered.entry(*id).or_default());
-                    for ((id, word, _), holders, _) in self.blended_statistics(words).await? {
-                        gathered.entry(*id).or_default().insert(word.clone(), Some(holders));
+                Query::Blended(words, _) if is_scored => {
+                    let wanted = |field, words| Wanted { field, words, counts_anyway: true };
+                    let held = self.blended_statistics(words).await?.into_iter();
+                    let held = held.map(|((id, word, _), holders, _)| wanted(*id, vec![(word.clone(), Some(holders))]));
+                    Ok(Some(words.iter().map(|(id, ..)| wanted(*id, Vec::new())).chain(held).collect()))
+                }
+                Query::Bool(Bool { must, filter, should, minimum_should_match, .. }) => {
+                    let parts = [
+                        (must, must.len(), is_scored),
+                        (filter, filter.len(), false),
+                        (should, *minimum_should_match, is_scored),
+                    ];
+                    let mut all = Vec::new();
+                    for (clauses, needed, is_scored) in parts {
+                        let Some(wanted) = self.wanted_by_some(clauses, needed, is_scored).await? else {
+                            return Ok(None);
+                        };
+                        all.extend(wanted);
                     }
-                    return Ok(());
+                    Ok(Some(all))
                 }
-                _ => {
-                    for part in scored_parts(query) {
-                        self.gather_into(part, gathered).await?;
+                Query::Best(options, _) => self.wanted_by_some(options, 1, is_scored).await,
+                Query::Constant(inner) => self.wanted_by(inner, false).await,
+                Query::Boost(inner, factor) => self.wanted_by(inner, is_scored && *factor != 0.0).await,
+                Query::Delegated(both) => self.wanted_by(&both.run, is_scored).await,
+                Query::Nested(nested) if is_scored && nested.score_mode.is_some() => {
+                    Ok(Some(self.wanted_by(&nested.query, true).await?.unwrap_or_default()))
+                }
+                Query::FunctionScore(scored) => {
+                    let is_replaced = scored.boost_mode == BoostMode::Replace
+                        && !scored.functions.is_empty()
+                        && !scored.reads_score();
+                    let mut all = self.wanted_by(&scored.query, is_scored && !is_replaced).await?.unwrap_or_default();
+                    // Lucene weighs the negative side of a `boosting` too, though only its matches matter.
+                    let is_boosting = scored.is_boosted_whole && scored.boost_mode == BoostMode::Multiply;
+                    for function in scored.functions.iter().filter(|_| is_scored && is_boosting) {
+                        all.extend(self.wanted_by(&function.filter, true).await?.unwrap_or_default());
                     }
-                    return Ok(());
+                    Ok(Some(all))
                 }
-            };
-            if field(self.index, id)?.indexed && !words.is_empty() {
-                let taken = match query {
-                    Query::Fuzzy(_) => self.count_holders(id, &words).await?.into_iter().max(),
-                    _ => None,
-                };
-                gathered.entry(id).or_default().extend(words.into_iter().map(|word| (word, taken)));
+                _ => Ok(Some(Vec::new())),
             }
-            Ok(())
         };
-        gather.boxed()
+        wanted.boxed()
     }
-}
 
-/// The queries just inside one whose scores go into its own.
-fn scored_parts(query: &Query) -> Vec<&Query> {
-    match query {
-        _ if matches_nothing(query) => Vec::new(),
-        Query::Bool(clauses) => clauses.must.iter().chain(&clauses.should).collect(),
-        Query::Best(options, _) => options.iter().collect(),
-        Query::Boost(inner, _) => vec![inner],
-        Query::Delegated(both) => vec![&both.run],
-        Query::Nested(nested) if nested.score_mode.is_some() => vec![&nested.query],
-        Query::FunctionScore(scored)
-            if scored.boost_mode != BoostMode::Replace || scored.functions.is_empty() || scored.reads_score() =>
-        {
-            vec![&scored.query]
+    /// The same for clauses of which so many must match.
+    async fn wanted_by_some(
+        &self,
+        clauses: &[Query],
+        needed: usize,
+        is_scored: bool,
+    ) -> Result<Option<Vec<Wanted>>, Error> {
+        let mut possible = Vec::new();
+        for clause in clauses {
+            possible.extend(self.wanted_by(clause, is_scored).await?);
         }
-        _ => Vec::new(),
+        Ok((possible.len() >= needed).then(|| possible.into_iter().flatten().collect()))
     }
-}
 
-/// Whether that is clear without a look at the index, as it is of a filter on another `_index`.
-fn matches_nothing(query: &Query) -> bool {
-    match query {
-        Query::None => true,
-        Query::Constant(inner) | Query::Boost(inner, _) => matches_nothing(inner),
-        Query::Best(options, _) => options.iter().all(matches_nothing),
-        Query::Bool(Bool { must, filter, should, minimum_should_match, .. }) => {
-            must.iter().chain(filter).any(matches_nothing)
-                || *minimum_should_match > 0 && should.iter().all(matches_nothing)
-        }
-        _ => false,
+    /// Its spellings that score at all, each as common as the commonest of any. `None` if the index has none.
+    async fn wanted_by_fuzzy(&self, fuzzy: &Fuzzy) -> Result<Option<Wanted>, Error> {
+        let (words, likenesses): (Vec<String>, Vec<f32>) = match fuzzy.edits {
+            0 => (vec![fuzzy.word.clone()], vec![1.0]),
+            _ => self.nearest_words(fuzzy).await?.into_iter().unzip(),
+        };
+        let most = self.count_holders(fuzzy.field, &words).await?.into_iter().max().filter(|&most| most > 0);
+        let scoring = words.into_iter().zip(likenesses).filter(|&(_, likeness)| likeness > 0.0);
+        let words = scoring.map(|(word, _)| (word, most)).collect();
+        Ok(most.map(|_| Wanted { field: fuzzy.field, words, counts_anyway: false }))
     }
 }
