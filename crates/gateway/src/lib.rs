@@ -40,7 +40,7 @@ pub use epochal_search::{
     occurrences, rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
-pub use read::timeline::{SearchTimes, TimeSums};
+pub use read::timeline::{RoundTrips, SearchTimes, TimeSums};
 pub use read::visible::Visible;
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;

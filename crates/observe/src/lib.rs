@@ -9,6 +9,7 @@ mod console;
 mod counts;
 mod metrics;
 mod nodes;
+mod round_trips;
 mod route;
 mod stats;
 mod traffic;

@@ -1,5 +1,6 @@
 //! `/metrics`, in Prometheus's text format. `docs/monitoring.md` lists them.
 
+use super::round_trips::RoundTripCollector;
 use super::{Traffic, role_names, state_name};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
@@ -64,7 +65,8 @@ impl Gauges {
         );
     }
 
-    fn of_searches(&self, SearchTimes { all, slow }: SearchTimes) {
+    fn of_searches(&self, SearchTimes { all, slow, round_trips }: SearchTimes) {
+        self.0.register(Box::new(RoundTripCollector::new(round_trips, all.searches))).expect("a distinct name");
         let count = self.counters("searches_timed_total", "Searches: all, and those that took over 50 ms.", ["which"]);
         let seconds = self.counters("search_phase_seconds_total", "Where their time went.", ["which", "phase"]);
         for (which, sums) in [("all", all), ("slow", slow)] {

@@ -73,6 +73,11 @@ impl Answer {
         matches!(self.0, Reply::Declined(_))
     }
 
+    /// How many the step took in a row: its own, and those that it waited for.
+    pub fn round_trips(&self) -> u32 {
+        if let Reply::Passed(results) = &self.0 { results.cost.rounds.saturating_add(1) } else { 1 }
+    }
+
     /// How many candidates the step had other groups probe for.
     pub fn candidates_moved(&self) -> u64 {
         if let Reply::Passed(results) = &self.0 { results.cost.candidates_moved } else { 0 }
@@ -459,7 +464,7 @@ pub struct Cost {
     pub postings_scanned: u64,
     /// A candidate counts once for each other group that it went to.
     pub candidates_moved: u64,
-    /// The rounds of probes that it waited for, one after another.
+    /// The rounds of probes, fetches and ranges that it waited for, one after another.
     pub rounds: u32,
     /// The steps that it sent.
     pub steps: u32,

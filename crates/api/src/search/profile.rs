@@ -66,6 +66,7 @@ impl Searcher<'_> {
             "shards_touched": shards.len(),
             "steps": steps,
             "rounds": rounds,
+            "round_trips": self.reader.round_trips(),
             "postings_scanned": postings_scanned,
             "postings_moved": postings_moved,
             "documents_checked": documents_checked,

@@ -133,6 +133,9 @@ fn a_profile_shows_the_shards_of_the_words_and_what_was_read() {
     let profile = |query| search(&client, json!({"query": query, "profile": true}))["profile"].take();
     let word = profile(json!({"match": {"title": "oak"}}));
     assert_eq!((&word["shards_touched"], &word["steps"], &word["postings_moved"]), (&json!(1), &json!(1), &json!(0)));
+    assert_eq!(word["round_trips"], 2);
+    let metrics = client.get("/metrics").text;
+    assert!(metrics.contains("epochal_search_round_trips_bucket{le=\"2\"} 1\n"), "{metrics}");
     assert!(["working", "fetch"].iter().all(|phase| word["time_in_micros"][phase].as_u64() > Some(0)), "{word}");
     let phrase = profile(json!({"match_phrase": {"title": "oak table"}}));
     assert_eq!((phrase["shards"].as_array().unwrap().len(), &phrase["documents_checked"]), (2, &json!(2)));

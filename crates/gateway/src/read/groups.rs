@@ -65,7 +65,8 @@ impl Groups for IndexAtEpoch<'_> {
             let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
             timeline.add_work(work);
             self.reader.gateway.work.note_step(self.index, group, &timing);
-            timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
+            let timing = if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing };
+            timeline.extend(mark, timing, answer.as_ref().map_or(1, Answer::round_trips));
             match answer {
                 // It has more buckets or hits than a short step may.
                 Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,

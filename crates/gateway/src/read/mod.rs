@@ -427,6 +427,11 @@ impl Reader {
         self.attempt.timeline.timing()
     }
 
+    /// How many it has waited for in a row, since it knew its epoch.
+    pub fn round_trips(&self) -> u32 {
+        self.attempt.timeline.round_trips()
+    }
+
     /// For how long its steps have run on replicas, all together.
     pub fn work(&self) -> Duration {
         self.attempt.timeline.work()

@@ -1,4 +1,4 @@
-//! Keeps each read's [`Timing`], adds up those of searches, and logs the slow ones.
+//! Keeps each read's [`Timing`] and its round trips, adds up those of searches, and logs the slow ones.
 
 use epochal_model::Epoch;
 use epochal_routes::{Phase, Timing};
@@ -21,6 +21,27 @@ pub struct SearchTimes {
     pub all: TimeSums,
     /// Of those that took over 50 ms.
     pub slow: TimeSums,
+    /// Of all.
+    pub round_trips: RoundTrips,
+}
+
+/// How many round trips in a row some searches took, after the watermark's.
+#[derive(Clone, Copy, Default)]
+pub struct RoundTrips {
+    /// For each of the [`BOUNDS`](Self::BOUNDS), the searches that took no more.
+    pub at_most: [u64; RoundTrips::BOUNDS.len()],
+    /// Those of all searches together.
+    pub sum: u64,
+}
+
+impl RoundTrips {
+    /// Those of a histogram's buckets.
+    pub const BOUNDS: [u32; 9] = [1, 2, 3, 4, 5, 6, 8, 12, 24];
+
+    fn add(&mut self, trips: u32) {
+        self.sum += u64::from(trips);
+        self.at_most.iter_mut().zip(Self::BOUNDS).for_each(|(searches, bound)| *searches += u64::from(trips <= bound));
+    }
 }
 
 /// The timings of some searches, added up.
@@ -58,6 +79,8 @@ pub(crate) struct Timeline {
 struct State {
     /// Of the critical path, up to the end of the last call.
     timing: Timing,
+    /// Of the longest chain of calls so far.
+    round_trips: u32,
     /// Of all its steps, on the critical path or not.
     work: Duration,
     is_search: bool,
@@ -65,8 +88,8 @@ struct State {
     plans: Vec<String>,
 }
 
-/// The critical path up to the beginning of a call.
-pub(crate) struct CallStart(Timing);
+/// The critical path up to the beginning of a call, and the round trips before it.
+pub(crate) struct CallStart(Timing, u32);
 
 impl Timeline {
     /// For a read that began a while ago, and has waited for its epoch since.
@@ -77,22 +100,24 @@ impl Timeline {
 
     /// Waits for something that is all one phase.
     pub async fn during<T>(&self, phase: Phase, wait: impl Future<Output = T>) -> T {
-        let start = CallStart(self.state.lock().timing);
+        let start = self.state.lock().call_start();
         let began = Instant::now();
         let outcome = wait.await;
-        self.extend(start, Timing::default().fill(phase, began.elapsed()));
+        self.extend(start, Timing::default().fill(phase, began.elapsed()), (phase == Phase::Fetch).into());
         outcome
     }
 
     pub fn begin_step(&self) -> CallStart {
         let mut state = self.state.lock();
         state.is_search = true;
-        CallStart(state.timing)
+        state.call_start()
     }
 
     /// A call has just ended, so the critical path leads through it, and through none that ran beside it.
-    pub fn extend(&self, CallStart(before): CallStart, call: Timing) {
-        self.state.lock().timing = before.then(call);
+    pub fn extend(&self, CallStart(before, trips_before): CallStart, call: Timing, round_trips: u32) {
+        let mut state = self.state.lock();
+        state.timing = before.then(call);
+        state.round_trips = state.round_trips.max(trips_before.saturating_add(round_trips));
     }
 
     /// Adds a wait that has just ended, and that nothing ran beside.
@@ -124,8 +149,18 @@ impl Timeline {
         self.state.lock().work
     }
 
+    pub fn round_trips(&self) -> u32 {
+        self.state.lock().round_trips
+    }
+
     pub fn timing(&self) -> Timing {
         self.state.lock().timing.fill(Phase::Gateway, self.began.elapsed())
+    }
+}
+
+impl State {
+    fn call_start(&self) -> CallStart {
+        CallStart(self.timing, self.round_trips)
     }
 }
 
@@ -138,9 +173,10 @@ impl Recorder {
 impl Drop for Timeline {
     fn drop(&mut self) {
         let timing = self.timing();
-        let State { is_search: true, plans, .. } = self.state.get_mut() else { return };
+        let State { is_search: true, plans, round_trips, .. } = self.state.get_mut() else { return };
         let mut times = self.recorder.times.lock();
         times.all.add(&timing);
+        times.round_trips.add(*round_trips);
         if timing.total() <= SLOW {
             return;
         }
@@ -149,7 +185,7 @@ impl Drop for Timeline {
         if self.recorder.may_log() {
             *self.recorder.last_logged.lock() = Some(Instant::now());
             let took_ms = timing.total().as_millis() as u64;
-            tracing::info!(target: "slow_search", took_ms, epoch = self.epoch.0, ?plans, "a slow search: {timing}");
+            tracing::info!(target: "slow_search", took_ms, round_trips, epoch = self.epoch.0, ?plans, "a slow search: {timing}");
         }
     }
 }
@@ -165,19 +201,20 @@ fn of_calls_side_by_side_only_the_last_counts_and_only_searches_are_added_up() {
         let began = Instant::now();
         wait(3).await;
         let timeline = Timeline::new(&recorder, Epoch(1), began);
-        let step = async |phase, millis| {
+        let step = async |phase, millis, round_trips| {
             let start = timeline.begin_step();
             wait(millis).await;
-            timeline.extend(start, Timing::default().fill(phase, Duration::from_millis(millis)));
+            timeline.extend(start, Timing::default().fill(phase, Duration::from_millis(millis)), round_trips);
         };
-        join(step(Phase::Working, 60), step(Phase::Paused, 20)).await;
+        join(step(Phase::Working, 60, 1), step(Phase::Paused, 20, 2)).await;
         wait(1).await;
         timeline.during(Phase::Fetch, wait(2)).await;
         assert_eq!(timeline.timing().to_string(), "watermark 3.0, working 60.0, fetch 2.0, gateway 1.0");
 
         drop(timeline);
         drop(Timeline::new(&recorder, Epoch(1), began));
-        let SearchTimes { all, slow } = *recorder.times.lock();
+        let SearchTimes { all, slow, round_trips } = *recorder.times.lock();
+        assert_eq!((round_trips.sum, &round_trips.at_most[..4]), (3, &[0, 0, 1, 1][..]));
         assert_eq!([all.searches, slow.searches], [1, 1]);
         assert_eq!(all.phases.iter().sum::<Duration>(), Duration::from_millis(66));
     });

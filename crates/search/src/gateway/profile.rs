@@ -17,7 +17,7 @@ pub struct Profile {
     pub shards: BTreeMap<u32, u64>,
     /// Requests to groups, from the gateway and from each other.
     pub steps: u64,
-    /// The most rounds of probes that one pass took.
+    /// The most rounds of probes or ranges that one pass took.
     pub rounds: u32,
     /// Postings that could not be skipped by the bounds of their blocks.
     pub postings_scanned: u64,

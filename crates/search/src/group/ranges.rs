@@ -62,11 +62,15 @@ pub async fn run_side_by_side(
     let limit = share_of_limit(pass.count_limit, ranges.len() as u64);
     let mut shares = try_join_all(ranges.iter().map(|seqs| run(seqs.clone(), limit)).collect::<Vec<_>>()).await?;
     let mut all = PassResults::default();
+    let rounds_of = |shares: &[Box<PassResults>]| 1 + shares.iter().map(|it| it.cost.rounds).max().unwrap_or(0);
+    let mut rounds = rounds_of(&shares);
     if limit < pass.count_limit && shares.iter().map(|share| share.count).sum::<u64>() < pass.count_limit {
         let cut_short = Vec::from_iter((0..shares.len()).filter(|&range| shares[range].count >= limit));
         let again = Vec::from_iter(cut_short.iter().map(|&range| run(ranges[range].clone(), pass.count_limit)));
         all.cost.steps += cut_short.len() as u32;
-        cut_short.iter().zip(try_join_all(again).await?).for_each(|(&range, share)| shares[range] = share);
+        let again = try_join_all(again).await?;
+        rounds += if again.is_empty() { 0 } else { rounds_of(&again) };
+        cut_short.iter().zip(again).for_each(|(&range, share)| shares[range] = share);
     }
 
     let mut matches = Vec::new();
@@ -75,6 +79,7 @@ pub async fn run_side_by_side(
         all.merge(*results);
         all.cost.steps += 1;
     }
+    all.cost.rounds = rounds;
     // The ranges ascend, and each has named its matches unless the limit has been reached.
     all.matches = (pass.goal.names_matches && all.count < pass.count_limit).then(|| PackedSeqs::new(&matches));
     Ok(Some(all))
