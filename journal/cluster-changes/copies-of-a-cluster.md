@@ -49,8 +49,25 @@ So a member first shows its stamp to its peers, which takes one round trip. With
 
 At first a stamp changed only at a registration. An original that was copied while it ran then had stamps that the copy knew too, and after a power cut its members would adopt the copy's log.
 So a member's stamp is now renewed through the log every 3 s, which takes a counter and no more history. Other nodes' stamps are not. That would be an entry for each of up to a thousand nodes, and after a loss of two members' disks
-they would be refused, where now their reports are what shows the loss. So a data node's directory that has gone on in the original, without a restart, is not recognised in the copy.
-Marks of the history itself, thinned out with age, would catch only a disk that had diverged for a good part of the time since.
+they would be refused, where now their reports are what shows the loss. So stamps do not recognise a data node's directory that has gone on in the original without a restart.
+
+## Eras
+
+That last case needed a mark in the data itself (`disk_of_the_original_spoils_its_copy.py`).
+
+| Option | Verdict |
+| --- | --- |
+| Fingerprints of the history, thinned out with age | They catch only a disk that has diverged for a good part of the time since. |
+| Each node saves the last epoch that it has heard of, every 3 s | It misses a node that was killed within 3 s of the copying, which is just what the script does. |
+| Groups get the partitions' chain of fingerprints | A fork shows only with the next record, and a replica that holds the last sealed epoch answers before that. |
+| **Each epoch names the leader's process, and the coordinator keeps the first epoch of each** | **Chosen** |
+
+Two histories part only where one gets a leader that the other never had, so the table has one row for each change of the leader, and is exact for any age. The name is in every record and checkpoint, so it needs no sync of its own, and a copy of a checkpoint brings it along.
+A replica shows its last epoch once it has opened its files, which adds one round trip to a start. My first design put the table into the answer to the registration. That fails when the copy seals past the replica's epoch while the replica is still opening.
+
+A replica whose epoch the log lacks is either a stray, or the proof that the log has lost its end, and to refuse the proof would hide a loss. The leader tells them apart by whether an epoch that the replica contradicts reaches the watermark, which takes a majority of every set.
+At first any epoch of the leader's own era would do. A simulated story broke that: a leader that slept while the others lost their disks seals again in its old era.
+Otherwise the replica is in doubt: it reports how far it is, which stops the members as before, but it neither counts, answers nor lends its log.
 
 ## A refused node
 

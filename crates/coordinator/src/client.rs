@@ -3,6 +3,7 @@
 mod admittance;
 mod clocks;
 mod following;
+mod histories;
 mod namesakes;
 mod seats;
 

@@ -36,7 +36,7 @@ pub use job::{
     NewJob, RunId, Switch,
 };
 pub use leftovers::{Leftover, leftovers_in};
-pub use messages::{Headroom, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
+pub use messages::{Headroom, History, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
     Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share, Stride, Transfer,

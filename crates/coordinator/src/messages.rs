@@ -32,6 +32,7 @@ requests! {
     260 => CallBack -> Option<Process>,
     261 => Identify -> Process,
     262 => CheckStamp -> StampCheck,
+    263 => CheckHistory -> Option<History>,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -290,6 +291,21 @@ pub(crate) enum StampCheck {
     Foreign,
     AskTheLeader,
     NoLeader,
+}
+
+/// A replica that has been opened shows its last epoch. A member that does not lead may be unable to say. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckHistory(pub Epoch, pub epochal_model::Era);
+
+/// Whose history a replica holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum History {
+    /// The log has its last epoch.
+    Ours,
+    /// The log lacks that, and a majority of every set has gone on without it.
+    Foreign,
+    /// The log lacks that, but it may be the log that has lost its end.
+    InDoubt,
 }
 
 /// The call that it makes, which any node answers.

@@ -44,6 +44,10 @@ impl Add<Duration> for LogTime {
     }
 }
 
+/// Names the process that led the coordinator when an epoch was sealed. It is drawn at random, and is zero before cluster version 10.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
 /// Milliseconds since 1970, by some node's clock. It is what `now` means in a search, and nothing expires by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WallTime(pub i64);
@@ -70,6 +74,8 @@ pub struct EpochHead {
     pub being_filled: Since<7, BTreeMap<IndexId, Filling>>,
     /// The indexes that it writes to and that are followed.
     pub recorded: Since<8, BTreeMap<IndexId, Recording>>,
+    /// Tells it from an epoch of the same number in another history.
+    pub era: Since<10, Era>,
 }
 
 /// What partitions need to know of an index's [fills](crate::Fill).

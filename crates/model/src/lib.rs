@@ -61,7 +61,7 @@ pub use change_log::{ChangePosition, ChangeSlice, DocumentChange, Recording};
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use conversion::Conversion;
 pub use duration::read_duration;
-pub use epoch::{Epoch, EpochHead, Filling, LogTime, Seq, WallTime};
+pub use epoch::{Epoch, EpochHead, Era, Filling, LogTime, Seq, WallTime};
 pub use error::{Error, ErrorKind};
 pub use fill::{Fill, FillChange, FillPhase, FillToken, Reservations};
 pub use functions::{

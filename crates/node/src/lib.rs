@@ -280,6 +280,13 @@ impl Node {
                     *self.retirement.lock() = None;
                     *self.failure.lock() = None;
                 }
+                Stopped::Foreign(set) => {
+                    break format!(
+                        "its {set} holds epochs that this cluster has never had. So the directory has served in a copy of this \
+                         cluster or in its original, or else the members of the coordinator have gone back to older disks. \
+                         Keep it for `epochal salvage`, or empty it to have it join this cluster"
+                    );
+                }
                 // Its gateway goes on, since a load balancer may still be sending it requests.
                 Stopped::Removed => {
                     return self.retire("it has been removed from the cluster, and can be stopped".into());

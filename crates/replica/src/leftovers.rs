@@ -31,7 +31,8 @@ fn first_to_replay(data: &Dir, name: &str) -> io::Result<Option<Bytes>> {
 }
 
 fn is_too_old(is_partition: bool, record: &[u8]) -> bool {
-    let version = if is_partition { partition::version_of(record) } else { group::version_of(record) };
+    let head = if is_partition { partition::head_of(record) } else { group::head_of(record) };
+    let version = head.map(|head| head.cluster_version.0);
     version.is_some_and(|version| version < Supported::BUILD.oldest)
 }
 

@@ -61,6 +61,8 @@ pub(crate) struct Progress {
     pub logged: Epoch,
     /// It counts once it holds this: `joined_at`, or the epoch before a poison one that no client has seen.
     pub owed: Epoch,
+    /// The coordinator's log lacks its last epoch. It only reports that, which is what shows that the log has lost its end.
+    pub is_in_doubt: bool,
 }
 
 impl Replica {
@@ -103,7 +105,8 @@ impl Replica {
     pub fn of(host: &Host, store: Store, log: Wal, lineage: Lineage, joined_at: Epoch) -> Replica {
         let checkpoint = store.checkpoint();
         let logged = log.range().next_back().map_or(checkpoint, Epoch);
-        let progress = watch::Sender::new(Progress { applied: checkpoint, logged, owed: joined_at });
+        let progress =
+            watch::Sender::new(Progress { applied: checkpoint, logged, owed: joined_at, is_in_doubt: false });
         Replica {
             host: host.clone(),
             store,
@@ -132,8 +135,8 @@ impl Replica {
     /// The epoch through which this replica counts towards a majority, once it has made up for its earlier
     /// incarnations.
     pub fn durable(&self) -> Option<Epoch> {
-        let Progress { applied, logged, owed } = *self.progress.borrow();
-        Some(applied.min(logged)).filter(|&durable| durable >= owed)
+        let Progress { applied, logged, owed, is_in_doubt } = *self.progress.borrow();
+        Some(applied.min(logged)).filter(|&durable| durable >= owed && !is_in_doubt)
     }
 
     pub fn is_far_behind(&self, epoch: Epoch) -> bool {
@@ -201,6 +204,9 @@ impl Replica {
         ReadLog { first, has_turn, .. }: ReadLog,
         max_usual: usize,
     ) -> Result<Vec<Bytes>, Refusal> {
+        if self.progress.borrow().is_in_doubt {
+            return Err(Refusal::Behind);
+        }
         if let Some(len) = self.log.record_len(first.0) {
             self.loans.lend_log(first, self.host.now());
             if len > max_usual && !has_turn.0 {

@@ -14,7 +14,8 @@
 use crate::RowId;
 use crate::pinned::{PinnedSnapshot, Young};
 use bytes::Bytes;
-use epochal_model::{Epoch, IndexId, LogTime, Seq};
+use epochal_compat::Since;
+use epochal_model::{Epoch, Era, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, is_damage};
 use epochal_segment::codec::damaged;
 use epochal_segment::damage::Damage;
@@ -33,6 +34,7 @@ const MANIFEST: &str = "manifest";
 pub struct Checkpoint {
     pub epoch: Epoch,
     pub time: LogTime,
+    pub era: Era,
     pub tables: BTreeMap<IndexId, Vec<Settled>>,
 }
 
@@ -85,6 +87,7 @@ struct Record {
     epoch: Epoch,
     time: LogTime,
     tables: BTreeMap<IndexId, Vec<(SegmentName, Arc<RowSet>)>>,
+    era: Since<10, Era>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -266,8 +269,8 @@ pub struct Flaws {
 /// Opens those of the checkpoint's segments that are sound enough, if there is a manifest. It changes nothing.
 pub fn salvage(dir: &Dir, soundness: Soundness) -> io::Result<Option<(Checkpoint, Flaws)>> {
     let Some(manifest) = dir.load::<Manifest>(MANIFEST)? else { return Ok(None) };
-    let Record { epoch, time, tables } = manifest.checkpoint;
-    let mut checkpoint = Checkpoint { epoch, time, tables: BTreeMap::new() };
+    let Record { epoch, time, tables, era: Since(era) } = manifest.checkpoint;
+    let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
     let mut flaws = Flaws::default();
     for (index, records) in tables {
         let table = checkpoint.tables.entry(index).or_default();
@@ -328,7 +331,7 @@ impl Record {
     fn of(checkpoint: &Checkpoint) -> Record {
         let record = |Settled { segment, dead, .. }: &Settled| (SegmentName::of(segment), dead.clone());
         let tables = checkpoint.tables.iter().map(|(&index, segments)| (index, segments.iter().map(record).collect()));
-        Record { epoch: checkpoint.epoch, time: checkpoint.time, tables: tables.collect() }
+        Record { epoch: checkpoint.epoch, time: checkpoint.time, tables: tables.collect(), era: Since(checkpoint.era) }
     }
 }
 
@@ -374,8 +377,8 @@ impl Opener<'_> {
         }
     }
 
-    fn checkpoint(&mut self, Record { epoch, time, tables }: Record) -> io::Result<Arc<Checkpoint>> {
-        let mut checkpoint = Checkpoint { epoch, time, tables: BTreeMap::new() };
+    fn checkpoint(&mut self, Record { epoch, time, tables, era: Since(era) }: Record) -> io::Result<Arc<Checkpoint>> {
+        let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
         for (index, records) in tables {
             let table = checkpoint.tables.entry(index).or_default();
             for (name, dead) in records {

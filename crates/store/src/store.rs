@@ -9,7 +9,7 @@ use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
 use crate::threads::Threads;
 use bytes::Bytes;
-use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
+use epochal_model::{Epoch, EpochHead, Era, IndexId, LogTime, Seq};
 use epochal_platform::paging::{MemoryUse, reading_once};
 use epochal_platform::{Dir, Host, is_damage};
 use epochal_segment::codec::damaged;
@@ -117,6 +117,7 @@ pub(crate) struct Generation {
     /// The last of the epochs, once it is frozen.
     pub epoch: Epoch,
     pub time: LogTime,
+    pub era: Era,
     pub format: Format,
     pub memtables: BTreeMap<IndexId, Vec<Arc<Memtable>>>,
     pub dropped: Vec<IndexId>,
@@ -230,6 +231,11 @@ impl Store {
     /// The epoch at which the store would open. Its owner must be able to replay all later ones.
     pub fn checkpoint(&self) -> Epoch {
         self.0.state.read().checkpoint.epoch
+    }
+
+    /// That of the checkpoint's epoch.
+    pub fn era_of_checkpoint(&self) -> Era {
+        self.0.state.read().checkpoint.era
     }
 
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
@@ -469,7 +475,13 @@ impl Store {
         if freeze {
             let generation = std::mem::take(active);
             let format = Format::after(head);
-            state.frozen.push_back(Generation { epoch: head.epoch, time: head.time, format, ..generation });
+            state.frozen.push_back(Generation {
+                epoch: head.epoch,
+                time: head.time,
+                era: head.era.0,
+                format,
+                ..generation
+            });
             writer.active_since = head.time;
         }
         state.pins.extend(head.pinned.then_some(head.epoch));

@@ -4,6 +4,7 @@
 Promised (1, 23): a node that returns with another disk costs no right answer.
 Trigger: the cluster is copied while it runs, and takes more writes. One of its data nodes is then started in the copy, in place of its namesake.
 Cause: that node has not registered since the copying, so its stamp is one that the copy knows too, and its disk passes for an older one.
+With ROUNDS=300 the copy has passed the last epoch of the node.
 Control: with CONTROL=1 the node is restarted in the original first, and so is refused.
 """
 from netrig import *
@@ -35,14 +36,15 @@ def body(net):
     for copy in copies[:3]:
         copy.start()
     assert until(copies[0].takes_writes, 30), "the copy did not start"
-    write(copies[0], "copy")
+    write(copies[0], "copy", int(os.environ.get("ROUNDS", "1")))
     logged = len(stray.log())
     stray.start()
-    assert until(lambda: any(it in stray.log()[logged:] for it in ("registered", "ERROR")), 30), "the node did not try to register"
-    if "has registered with a copy" not in stray.log()[logged:]:
-        time.sleep(3)
-        answers = [it.ask("GET", "/shop/_count?q=by:copy&timeout=2s") for it in copies[:3]]
-        return f"it was let in, and the copy's gateways count {[it['count'] if status == 200 else status for status, it in answers]} of 40 documents"
+    is_refused = until(lambda: any(it in stray.log()[logged:] for it in ("has registered with a copy", "has served in a copy")), 30)
+    answers = [it.ask("GET", "/shop/_count?q=by:copy&timeout=2s") for it in copies[:3]]
+    counts = [it["count"] if status == 200 else status for status, it in answers]
+    if not is_refused or counts != [40] * 3:
+        return f"it was {'refused' if is_refused else 'let in'}, and the copy's gateways count {counts} of 40 documents"
+    write(copies[0], "copy")
 
 
 Net("1G").attack(body)

@@ -128,6 +128,7 @@ impl Coordinator {
             this.rpc.call_once(&Peer::node(&name, &address), &Identify).await.ok()
         });
         rpc.serve_with(&this, Self::check_stamp);
+        rpc.serve_with(&this, Self::check_history);
         rpc.serve_with(&this, Self::check_in);
         rpc.serve_with(&this, Self::share_headroom);
         rpc.serve_with(&this, Self::read_indexes);

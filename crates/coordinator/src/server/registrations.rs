@@ -1,9 +1,10 @@
 //! What the leader looks into, and adds, before a registration goes into the log.
 //!
-//! A member takes part before it has registered, so it has its [stamp](stamps) looked at sooner.
+//! A member takes part before it has registered, so it has its [stamp](stamps) looked at sooner. A replica has its last
+//! epoch looked at later, once it has been opened.
 
 use super::Coordinator;
-use crate::messages::{Answer, CheckStamp, StampCheck};
+use crate::messages::{Answer, CheckHistory, CheckStamp, History, StampCheck};
 use crate::proposal::{Admission, Registration};
 use crate::state::{Command, stamps};
 use crate::tuning::client::RETRY;
@@ -45,6 +46,27 @@ impl Coordinator {
             Some(leader) if leader == self.me && self.still_leads().await && !is_known() => StampCheck::Foreign,
             Some(_) => StampCheck::AskTheLeader,
         }
+    }
+
+    pub(super) async fn check_history(self: Arc<Self>, CheckHistory(epoch, era): CheckHistory) -> Option<History> {
+        let is_ours = || {
+            let state = self.ledger.state.lock();
+            epoch <= state.sealed && state.eras.0.may_have(epoch, era)
+        };
+        if is_ours() {
+            return Some(History::Ours);
+        }
+        if self.leader() != Some(self.me) || !self.still_leads().await {
+            return None;
+        }
+        // The histories differ in this epoch. Had the log lost the replica's, a majority of some set would not take ours.
+        let disputed = epoch.min(self.ledger.state.lock().sealed.next());
+        let has_gone_on = self.ledger.wait_until(|progress| progress.watermark >= disputed).await.is_some();
+        Some(match (is_ours(), has_gone_on) {
+            (true, _) => History::Ours,
+            (false, true) => History::Foreign,
+            (false, false) => History::InDoubt,
+        })
     }
 
     /// Commits a command that has no effect. A leader that has been deposed lacks what its successor has committed.

@@ -12,9 +12,9 @@ use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
 use crate::{Intent, Proposal, ProposalId, Sender, Verdict};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
-use epochal_model::{Epoch, LogTime, cost::MAX_EPOCH_ALLOWANCE};
+use epochal_model::{Epoch, Era, LogTime, cost::MAX_EPOCH_ALLOWANCE};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
@@ -41,6 +41,8 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Sealer {
     host: Host,
+    /// Of the epochs that this process seals.
+    era: Era,
     queue: Mutex<VecDeque<Waiting>>,
     arrived: Notify,
     backlog: Mutex<Backlog>,
@@ -65,6 +67,7 @@ impl Sealer {
     pub fn start(host: &Host, consensus: &Consensus<Ledger>, ledger: &Arc<Ledger>) -> Arc<Sealer> {
         let sealer = Arc::new(Sealer {
             host: host.clone(),
+            era: Era(host.random()),
             queue: Default::default(),
             arrived: Default::default(),
             backlog: Default::default(),
@@ -192,8 +195,10 @@ impl Sealer {
             *self.next_seal.lock() = now + pause;
 
             let batches = proposals.len();
+            let has_eras = ledger.state.lock().roster.cluster_version >= ClusterVersion::V10;
+            let era = Since(if has_eras { self.era } else { Era::default() });
             let seal =
-                Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day: Since(None), expiry: Since(expiry) };
+                Seal { elapsed, horizon: horizon.epoch, proposals, expiry: Since(expiry), era, ..Seal::default() };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.
             let committed = consensus.propose(Command::Seal(seal));

@@ -6,6 +6,7 @@
 mod api_keys;
 mod bars;
 mod change_logs;
+pub(crate) mod eras;
 mod fills;
 mod global_state;
 mod growth;
@@ -36,7 +37,7 @@ use change_logs::Volumes;
 use epochal_compat::Since;
 use epochal_events::{Event, emit};
 use epochal_model::{
-    AliasChange, Application, Epoch, EpochHead, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
+    AliasChange, Application, Epoch, EpochHead, Era, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
 };
 use jobs::Jobs;
 use keys::Keys;
@@ -72,6 +73,7 @@ pub(crate) struct Seal {
     pub time_of_day: Since<7, Option<WallTime>>,
     /// A majority of the members have confirmed that the pins whose deadline is before this may expire.
     pub expiry: Since<7, LogTime>,
+    pub era: Since<10, Era>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ pub(crate) struct State {
     /// Of the batches above the horizon, in the order of their epochs.
     footprints: Since<9, VecDeque<(Epoch, crate::Footprint)>>,
     pub stamps: Since<10, Stamps>,
+    pub eras: Since<10, eras::Eras>,
 }
 
 /// The epoch being sealed.
@@ -239,12 +242,13 @@ impl State {
     }
 
     /// Seals the next epoch, and gives a verdict on each proposal.
-    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, expiry, .. }: Seal) -> Vec<Verdict> {
+    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, expiry, era, .. }: Seal) -> Vec<Verdict> {
         let fingerprints = Since(self.next_fingerprints(elapsed, &proposals));
         // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
+        self.eras.0.note(self.sealed, era.0);
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
 
         let unrevised = self.catalog_to_revise();
@@ -297,6 +301,7 @@ impl State {
             dropped: [self.drop_unreadable_indexes(), dropped].concat(),
             being_filled,
             recorded,
+            era,
         };
         self.retire_unreadable_groups();
         self.retire_unreadable_partitions(&pinned);

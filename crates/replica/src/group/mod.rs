@@ -19,7 +19,7 @@ use crate::messages::{GroupRecord, ReadRelayed};
 use crate::replica::{Replica, refusal_for};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
-use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
+use epochal_model::{Epoch, EpochHead, GroupId, ReplicaSet, Term};
 use epochal_routes::Hedge;
 use epochal_routes::decode;
 use epochal_routes::messages::{CountWritten, Refusal};
@@ -37,8 +37,8 @@ pub(crate) fn apply(replica: &Replica, record: &Bytes) -> io::Result<()> {
 }
 
 /// That of a record's epoch.
-pub(crate) fn version_of(record: &[u8]) -> Option<epochal_compat::ClusterVersion> {
-    Some(decode::<GroupRecord<&[u8]>>(record).ok()?.head.cluster_version.0)
+pub(crate) fn head_of(record: &[u8]) -> Option<EpochHead> {
+    Some(decode::<GroupRecord<&[u8]>>(record).ok()?.head)
 }
 
 /// The cluster that a record names, if any.

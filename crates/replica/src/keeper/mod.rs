@@ -64,6 +64,8 @@ pub(crate) enum Halt {
     /// A peer got something else out of an epoch, and none got the same.
     Doubted(Doubt),
     Judged(Verdict),
+    /// It holds epochs that the cluster has never had.
+    Foreign,
     /// A panic has left an epoch partly applied, which opening the files again will undo.
     Torn,
     Disk(io::Error),
@@ -140,6 +142,8 @@ impl Keeper<'_> {
             self.refuse_old_epochs(&records).await?;
             self.apply_all(records, &mut schedule).await?;
         }
+
+        let _ = self.replica.progress.subscribe().wait_for(|progress| !progress.is_in_doubt).await;
 
         // From then on, each record is logged and applied side by side.
         let mut fetched_ahead = None;

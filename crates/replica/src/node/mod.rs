@@ -1,6 +1,7 @@
 //! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), how it gets its
 //! requests, and their [`reports`] to the coordinator.
 
+mod history;
 mod reports;
 mod supervisor;
 mod tenancy;

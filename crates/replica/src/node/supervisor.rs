@@ -11,12 +11,13 @@ use crate::keeper::lineage::Lineage;
 use crate::keeper::poison::Poison;
 use crate::keeper::{Halt, Keeper};
 use crate::messages::ReadLog;
+use crate::node::history::LastEpoch;
 use crate::partition::digests::{Digests, Doubt};
 use crate::partition::staging::Staging;
 use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
 use bytes::Bytes;
-use epochal_coordinator::Joined;
+use epochal_coordinator::{History, Joined};
 use epochal_events::{Event, emit};
 use epochal_model::{CatchUp, Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::{Wal, is_damage};
@@ -47,6 +48,8 @@ pub enum Stopped {
     Disk(String),
     /// Another process has registered under this node's name.
     Superseded,
+    /// A replica holds epochs that this cluster has never had. Its files stay as they are.
+    Foreign(ReplicaSet),
     /// The node has been removed from the cluster, and has deleted its replicas.
     Removed,
 }
@@ -102,6 +105,8 @@ pub(crate) struct Supervisor {
     copying: Countdown,
     /// Set while its own files are of no use.
     needs_copy: AtomicBool,
+    /// Set once the coordinator has found its epochs to be the cluster's. It is not asked again if the replica is reopened.
+    is_vouched_for: AtomicBool,
     pub slot: RwLock<Slot>,
     /// Loaded before the replica is first opened.
     pub poison: OnceLock<Poison>,
@@ -124,6 +129,7 @@ impl Supervisor {
             copied: Default::default(),
             copying: Countdown::default(),
             needs_copy: Default::default(),
+            is_vouched_for: Default::default(),
             slot,
             poison: OnceLock::new(),
             staging: Default::default(),
@@ -244,6 +250,10 @@ impl Supervisor {
             let may_be_sound = match halt {
                 Halt::Disk(error) if !is_damage(&error) => return Err(error),
                 Halt::Torn => continue,
+                Halt::Foreign => {
+                    self.ending.end(Stopped::Foreign(self.set));
+                    return Ok(());
+                }
                 Halt::Doubted(new) => {
                     tracing::warn!(
                         "{}: no peer has its result for epoch {}, so it applies that again",
@@ -307,7 +317,7 @@ impl Supervisor {
         let halt = tokio::select! {
             biased;
             () = self.ended() => None,
-            halt = AssertUnwindSafe(self.keep(&replica, doubt)).catch_unwind() => {
+            halt = AssertUnwindSafe(self.keep_if_ours(&replica, doubt)).catch_unwind() => {
                 // A bug, as in a flush or a merge, is told of like a failing disk, and the next incarnation starts afresh.
                 Some(host.catch_panic(|| Ok(halt.unwrap_or_else(|panic| resume_unwind(panic)))).unwrap_or_else(Halt::Disk))
             }
@@ -418,6 +428,29 @@ impl Supervisor {
         }
         let due = Duration::from_micros(bytes as u64) / self.context.coordinator.roster().policy.copy_rate.get();
         timeout(due.saturating_sub(took), self.ended()).await.is_err()
+    }
+
+    async fn keep_if_ours(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
+        let last = match LastEpoch::of(replica, self.set, self.joined).await {
+            Ok(Some(last)) if !self.is_vouched_for.load(Relaxed) => last,
+            Ok(_) => return self.keep(replica, doubt).await,
+            Err(error) => return error.into(),
+        };
+        match last.check(&self.context).await {
+            History::Ours => {
+                self.is_vouched_for.store(true, Relaxed);
+                self.keep(replica, doubt).await
+            }
+            History::Foreign => Halt::Foreign,
+            History::InDoubt => {
+                replica.progress.send_modify(|progress| progress.is_in_doubt = true);
+                tokio::select! {
+                    biased;
+                    () = last.until_disowned(&self.context, replica) => Halt::Foreign,
+                    halt = self.keep(replica, doubt) => halt,
+                }
+            }
+        }
     }
 
     async fn keep(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {

@@ -24,7 +24,7 @@ pub mod transfer;
 mod transfer_pace;
 
 pub(crate) use records::SealedEpochs;
-pub use records::{Record, cluster_of, fingerprints_of, version_of};
+pub use records::{Record, cluster_of, fingerprints_of, head_of};
 pub(crate) use throttle::{HURRY, WriteThrottle};
 
 use crate::context::Context;

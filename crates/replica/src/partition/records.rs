@@ -32,8 +32,8 @@ pub struct Record<B> {
 }
 
 /// That of a record's epoch.
-pub fn version_of(record: &[u8]) -> Option<epochal_compat::ClusterVersion> {
-    Some(decode::<Record<&[u8]>>(record).ok()?.sealed.head.cluster_version.0)
+pub fn head_of(record: &[u8]) -> Option<epochal_model::EpochHead> {
+    Some(decode::<Record<&[u8]>>(record).ok()?.sealed.head)
 }
 
 /// The cluster that a record names, if any.

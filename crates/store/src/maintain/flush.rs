@@ -74,6 +74,7 @@ impl Shared {
         });
         checkpoint.epoch = epoch;
         checkpoint.time = generation.time;
+        checkpoint.era = generation.era;
 
         let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
         let mut hand_over_deletes = || {
