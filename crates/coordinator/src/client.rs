@@ -483,8 +483,8 @@ impl Client {
         self.have_judged(Operation::Proposal(proposal), deadline).await
     }
 
-    /// The same for a batch of nothing but reissues. Unlike a client's light writes, it does not have a load slowed for its sake.
-    pub async fn propose_reissues(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
+    /// The same for a batch of reissues, or of a restore or a live reindex. Unlike a client's edits, it does not have a load slowed for its sake.
+    pub async fn propose_for_cluster(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
         self.have_judged(Operation::Reissues(proposal), deadline).await
     }
 

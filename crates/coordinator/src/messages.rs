@@ -61,7 +61,7 @@ pub(crate) enum Operation {
     Renewal(Pin, Duration),
     Change(Change),
     Proposal(Proposal),
-    /// A batch of nothing but reissues, for which no client waits.
+    /// A batch of reissues, or of a restore or a live reindex, for which no client waits.
     Reissues(Proposal),
     /// From cluster version 10.
     RenewStamp(Incarnation),

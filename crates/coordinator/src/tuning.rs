@@ -47,6 +47,16 @@ pub mod pace {
     pub const MAX_TRANSIT_BESIDE_BULKS: Duration = Duration::from_millis(30);
 }
 
+/// How long bulks may keep other writes waiting.
+pub mod budget {
+    use std::time::Duration;
+
+    /// What they may add to the time that the quickest epochs take, while edits arrive.
+    pub const MAX_DELAY_OF_EDITS: Duration = Duration::from_millis(60);
+    /// The first edit after a load's quiet spell may wait so long.
+    pub const MAX_TRANSIT_OF_A_LOAD: Duration = Duration::from_millis(500);
+}
+
 /// How soon a node asks another member.
 pub mod client {
     use std::time::Duration;

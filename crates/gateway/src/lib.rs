@@ -47,7 +47,7 @@ pub use relay::serve_as_relay;
 pub use repositories::Present;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
-pub use write::WAIT_OF_A_MIRROR;
+pub use write::{LargeBulk, WAIT_OF_A_MIRROR};
 
 use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
@@ -142,7 +142,7 @@ impl Gateway {
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(stalls::watch(gateway.0.clone())).detach();
-        host.spawn(write::form_batches(gateway.0.clone())).detach();
+        write::start_forming_batches(&gateway.0);
         gateway
     }
 

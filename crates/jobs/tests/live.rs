@@ -98,6 +98,9 @@ fn a_switch_ends_though_edits_come_faster_than_it_can_follow_them() {
     });
 }
 
+/// Each takes all of the share that is kept for large slices, so that the next finds no room for seconds.
+const HUGE_PHOTO_BYTES: usize = 3_000_000;
+
 /// Switches `shop` while small patches of large documents keep the one partition at the rate that its memory allows.
 fn switch_beside_a_flood(of_index: &str, clients: usize, photo_bytes: usize, cancels: bool) {
     let shape = || epochal_sim::Shape::new(["gcdt"; 3]).with_sets(1).with_memory(768 << 20);
@@ -147,13 +150,13 @@ fn a_switch_ends_though_small_edits_leave_no_room_for_its_large_documents() {
 
 #[test]
 fn a_switch_does_not_slow_its_source_if_another_index_takes_the_room() {
-    switch_beside_a_flood("other", 30, 100_000, true);
+    switch_beside_a_flood("other", 30, HUGE_PHOTO_BYTES, true);
 }
 
 /// So many clients take all of the rate even when they are slowed down.
 #[test]
 fn a_switch_that_finds_no_room_can_be_cancelled() {
-    switch_beside_a_flood("shop", 100, 100_000, true);
+    switch_beside_a_flood("shop", 100, HUGE_PHOTO_BYTES, true);
 }
 
 #[test]

@@ -24,10 +24,13 @@ pub const MAX_OUTGROWN_COST: u64 = 4_000_000_000;
 pub const MAX_OUTGROWN_COST_BESIDE_WRITES: u64 = 840_000_000;
 /// The largest source.
 pub const MAX_SOURCE_BYTES: usize = 16 << 20;
-/// The allowances of an epoch's batches, not counting its first.
+/// The allowances of an epoch's batches. One that has more may still come in alone.
 pub const MAX_EPOCH_ALLOWANCE: u64 = 2_000_000_000;
 /// A request with more than this, at all partitions together, is *heavy*. Others may pass it on its way to an epoch.
 pub const MAX_LIGHT_ALLOWANCE: u64 = 20_000_000;
+/// A request whose [usual cost](Portion::usual_cost) is no more, as that of a hundred listings is, is an *edit*. Larger ones are
+/// paced for its sake.
+pub const MAX_COST_OF_AN_EDIT: u64 = 5_000_000;
 
 /// A listing of 500 bytes costs about 25 for each byte, and half as much again if it replaces another.
 pub const ALLOWANCE_PER_BYTE: u64 = 48;
@@ -36,7 +39,7 @@ const MAX_ALLOWANCE_PER_BYTE: u64 = 8 * ALLOWANCE_PER_BYTE;
 /// Enough to patch such a listing.
 pub const ALLOWANCE_PER_ITEM: u64 = 20_000;
 /// Enough to patch one of 10 KB.
-const ALLOWANCE_PER_REQUEST: u64 = 256_000;
+pub const ALLOWANCE_PER_REQUEST: u64 = 256_000;
 
 /// What a request's allowance may come to for each of a node's threads, unless its bytes earn more. The costliest shapes take
 /// some 6 ns a unit, so with its draw that keeps a write behind it within the default timeout, even on two threads.

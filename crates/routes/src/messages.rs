@@ -174,6 +174,15 @@ pub struct Stage {
     pub deadline: LogTime,
     /// An encoded [`Slice`].
     pub slice: Bytes,
+    /// Set if it is part of a heavy bulk, which makes small slices too where the partitions are many.
+    pub is_of_a_load: Since<10, bool>,
+}
+
+impl Stage {
+    /// Whether it may be kept waiting while others pass it.
+    pub fn is_large(&self) -> bool {
+        self.is_of_a_load.0 || self.slice.len() >= LARGE_SLICE_BYTES
+    }
 }
 
 /// Asks for the results of a recent batch.

@@ -9,6 +9,7 @@ mod damage;
 mod fairness;
 mod full_disks;
 mod identity;
+mod instalments;
 mod keys;
 mod lost_zones;
 mod mending;

@@ -21,6 +21,8 @@ use item::{Item, RESULT_BYTES, Shared};
 use shown::Filters;
 use std::time::Duration;
 
+/// A larger body is applied in instalments.
+const MAX_BYTES_OF_AN_ATOMIC_BULK: usize = 10 << 20;
 /// So much of the timeout is kept back for writing each.
 const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
 
@@ -103,8 +105,15 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
         // It is there to be refused by a gateway that would ignore the header.
         request.params.ignore(&["restoring"]);
     }
+    let must_be_atomic = request.params.flag("atomic")? == Some(true);
     request.params.finish()?;
     request.required_body()?;
+    let is_large = request.body.len() > MAX_BYTES_OF_AN_ATOMIC_BULK;
+    if is_large && must_be_atomic {
+        return Err(Failure::too_large(
+            "only a bulk of up to 10 MB can be [atomic]; fill a new index and move an alias",
+        ));
+    }
     request.deadline.allow_for(request.body.len());
     let key = in_proportion_to(request.body.len(), || {
         request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &meaning_of(&shared), &request.body])
@@ -116,7 +125,16 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left_beside(request.body.len());
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
-    let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
+    let (Request { gateway, account, .. }, timeout) = (&request, time_left - time_to_reply);
+    let mut outcomes = if is_large {
+        let bulk = Box::pin(gateway.write_large_bulk(account, writes, key?, timeout)).await?;
+        if bulk.is_in_instalments {
+            request.warnings.add("a bulk of over 10 MB is applied in instalments, so a search may see a part of it");
+        }
+        bulk.outcomes
+    } else {
+        gateway.write_for(account, writes, key?, timeout).await?
+    };
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
     filters.apply(&mut outcomes, request.meter().deadline)?;
@@ -124,7 +142,9 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let bytes = (outcomes.len() + 1) * RESULT_BYTES;
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
-    emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors), r#","items":["#);
+    let epoch = outcomes.iter().map(|outcome| outcome.epoch).max().unwrap_or_default();
+    emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors));
+    emit!(&mut out, r#","epoch":"#, epoch.0, r#","items":["#);
     in_proportion_to(bytes, || {
         separated(&mut out, labels.iter().zip(outcomes), |out, ((verb, index), outcome)| {
             write_item(out, verb, index, outcome, copies, is_forced);

@@ -1,13 +1,12 @@
 //! One member of the coordinator, and the requests that it answers.
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]), of
-//! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have
+//! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`] and within a [`budget`], and acts on nodes that have
 //! fallen silent ([`failure_detector`], [`destinations`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
 //! taking part. At a poison epoch, [`standstill`] keeps reads going, and so do [`renewals`] during an election.
 //! Partitions are told the [`headroom`] on the groups' disks. A member that replaces another sees to its [`succession`].
 
-mod backlog;
-mod burden;
+mod budget;
 mod contests;
 mod destinations;
 mod failure_detector;

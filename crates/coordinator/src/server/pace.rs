@@ -21,12 +21,12 @@ const REPLICAS: u32 = 3;
 const MIN_EPOCH_ALLOWANCE: u64 = MAX_EPOCH_ALLOWANCE / 32;
 
 /// What the cost of an epoch depends on. Nodes that have been removed are no part of it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct ClusterSize {
     pub data_nodes: u32,
     pub partitions: u32,
     /// Those of an epoch in which every gateway writes to every partition.
-    slices: u32,
+    pub slices: u32,
 }
 
 impl ClusterSize {
@@ -76,14 +76,12 @@ impl Load {
         self.may_be_hasty = self.requests >= MIN_RATE_FOR_HASTE && writes <= MAX_WRITES_FOR_HASTE * u64::from(requests);
     }
 
-    /// The allowances that the next epoch may take, beyond that of its first batch, if so many are ahead of the
-    /// watermark.
-    pub fn room(&self, first_batch: u64, epochs_ahead: u64) -> u64 {
+    /// The allowances that the next epoch may take, if so many are ahead of the watermark.
+    pub fn room(&self, epochs_ahead: u64) -> u64 {
         if epochs_ahead < QUEUING_EPOCHS {
             return MAX_EPOCH_ALLOWANCE;
         }
-        let at_their_pace = MIN_EPOCH_ALLOWANCE.max((self.allowance * MAX_EPOCH_WORK.as_secs_f64()) as u64);
-        at_their_pace.saturating_sub(first_batch).min(MAX_EPOCH_ALLOWANCE)
+        ((self.allowance * MAX_EPOCH_WORK.as_secs_f64()) as u64).clamp(MIN_EPOCH_ALLOWANCE, MAX_EPOCH_ALLOWANCE)
     }
 
     pub fn is_hasty(&self, transit: Duration) -> bool {
@@ -142,7 +140,7 @@ mod tests {
         for _ in 0..200 {
             let seconds: f64 = under_way.pop_front().unwrap();
             waiting += 3.0 * capacity * seconds;
-            let allowance = load.room(0, 5).min(waiting as u64);
+            let allowance = load.room(5).min(waiting as u64);
             waiting -= allowance as f64;
             let intent = Intent::Write(crate::Batch { allowance, ..Default::default() });
             let id = crate::ProposalId { gateway: 0, number: 0 };

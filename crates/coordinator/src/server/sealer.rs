@@ -1,7 +1,6 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
-use super::backlog::{Backlog, allowance};
-use super::burden::Burden;
+use super::budget::{Accounts, Price, Spent};
 use super::contests::Contests;
 use super::holds::Holds;
 use super::ledger::{Applied, Ledger, Reached};
@@ -11,13 +10,13 @@ use super::regulars::Regulars;
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
-use crate::{Intent, Proposal, ProposalId, Sender, Verdict};
+use crate::{Intent, Proposal, Sender, Verdict};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, Era, LogTime, cost::MAX_EPOCH_ALLOWANCE};
 use epochal_platform::Host;
 use parking_lot::Mutex;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::timeout;
@@ -45,7 +44,7 @@ pub(crate) struct Sealer {
     era: Era,
     queue: Mutex<VecDeque<Waiting>>,
     arrived: Notify,
-    backlog: Mutex<Backlog>,
+    accounts: Mutex<Accounts>,
     precedence: Mutex<Precedence>,
     contests: Mutex<Contests>,
     /// How long the last few epochs took from their sealing to the watermark.
@@ -59,6 +58,7 @@ pub(crate) struct Sealer {
 
 struct Waiting {
     proposal: Proposal,
+    price: Price,
     since: Duration,
     answer: oneshot::Sender<Answer>,
 }
@@ -70,7 +70,7 @@ impl Sealer {
             era: Era(host.random()),
             queue: Default::default(),
             arrived: Default::default(),
-            backlog: Default::default(),
+            accounts: Default::default(),
             precedence: Default::default(),
             contests: Default::default(),
             transit: Default::default(),
@@ -83,12 +83,13 @@ impl Sealer {
     }
 
     pub async fn submit(&self, proposal: Proposal, sender: Sender) -> Answer {
-        if let Some(wait) = self.backlog.lock().debt(&proposal, self.host.now()) {
+        if let Some(wait) = self.accounts.lock().debt(&proposal, self.host.now()) {
             return Answer::PutOff(wait);
         }
         let (answer, answered) = oneshot::channel();
-        self.backlog.lock().note_arrival(&proposal, sender, self.host.now());
-        self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
+        let price = Price::of(&proposal);
+        self.accounts.lock().note_arrival(&proposal, price, sender, self.host.now());
+        self.queue.lock().push_back(Waiting { proposal, price, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
     }
@@ -115,7 +116,6 @@ impl Sealer {
         let mut horizon = Horizon::default();
         let mut load = Load::default();
         let mut regulars = Regulars::default();
-        let mut burden = Burden::default();
         let mut holds = Holds::default();
         let mut last_seal = self.host.now();
         let mut expiry = LogTime::default();
@@ -149,24 +149,23 @@ impl Sealer {
             let now = self.host.now();
             let under_way = progress.borrow().epochs_under_way();
             let catalog = ledger.state.lock().catalog.clone();
-            let waiting = {
+            let (waiting, spent) = {
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 self.contests.lock().forget_expired(now);
-                let mut tally = burden.next_epoch(&catalog, now);
                 let mut queue = self.queue.lock();
-                let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
-                let admits = |it: &Proposal| {
-                    !held.contains(&it.id)
-                        && !must_give_way(it)
-                        && !holds.holds_back(it, &catalog, now)
-                        && !self.contests.lock().holds_back(it, now)
-                        && tally.admits(&it.intent)
+                let is_fenced = |it: &Proposal| {
+                    must_give_way(it)
+                        || holds.holds_back(it, &catalog, now)
+                        || self.contests.lock().holds_back(it, now)
+                        || self.accounts.lock().debt(it, now).is_some()
                 };
-                take_one_epoch(&mut queue, |first| load.room(first, under_way), admits)
+                let room = (load.room(under_way), cluster_size);
+                take_one_epoch(&mut queue, is_fenced, |it| self.accounts.lock().spend(it, &catalog, room, now))
             };
             if waiting.is_empty() && !is_due(now) {
                 drop(permit);
-                let _ = timeout(burden.rest_left(now).min(POLL), self.arrived.notified()).await;
+                let rest = self.accounts.lock().rest_left(now);
+                let _ = timeout(rest.min(POLL), self.arrived.notified()).await;
                 continue;
             }
 
@@ -185,9 +184,7 @@ impl Sealer {
             regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
             let contestants = Vec::from_iter(proposals.iter().map(|it| self.contests.lock().observe(it, now)));
-            self.backlog.lock().partitions = cluster_size.partitions;
-            let heavy = self.backlog.lock().begin(&proposals);
-            let transit = self.backlog.lock().transit_for_pause(*self.transit.lock(), now);
+            let transit = self.accounts.lock().transit_for_pause(*self.transit.lock(), now);
             let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
             let pause = pause(&load, transit, cluster_size);
             let is_hasty = load.is_hasty(transit);
@@ -220,7 +217,7 @@ impl Sealer {
                 let (took, pause) = ((sealer.host.now() - now).as_micros(), pause.as_micros());
                 tracing::trace!(target: "epochs", epoch = sealed.0, batches, pause, took, "sealed");
                 sealer.measure_transit(now, sealed, progress.clone()).await;
-                sealer.finish_heavy(&heavy, now, sealed, progress).await;
+                sealer.give_back(spent, now, sealed, progress).await;
             };
             self.host.spawn(see_through).detach();
             let _ = timeout(pause, self.until_full_or(|_| false)).await;
@@ -262,18 +259,17 @@ impl Sealer {
         *transit = (7 * *transit + MAX_TRANSIT.min(self.host.now() - proposed_at)) / 8;
     }
 
-    /// Makes room for other heavy batches, once the watermark has reached these.
-    async fn finish_heavy(
+    /// Makes room in the budget, once the watermark has reached an epoch.
+    async fn give_back(
         &self,
-        batches: &[ProposalId],
+        spent: Spent,
         proposed_at: Duration,
         sealed: Epoch,
         mut progress: watch::Receiver<Reached>,
     ) {
         let _ = progress.wait_for(|at| at.announced >= sealed).await;
         tracing::trace!(target: "epochs", epoch = sealed.0, took = (self.host.now() - proposed_at).as_micros(), "visible");
-        self.backlog.lock().finish(batches, proposed_at, self.host.now());
-        if !batches.is_empty() {
+        if self.accounts.lock().finish(spent, self.host.now()) {
             self.arrived.notify_one();
         }
     }
@@ -282,7 +278,7 @@ impl Sealer {
     async fn until_full_or(&self, is_enough: impl Fn(&VecDeque<Waiting>) -> bool) {
         let is_ready = || {
             let queue = self.queue.lock();
-            let ready = self.backlog.lock().ready(queue.iter().map(|waiting| &waiting.proposal), self.host.now());
+            let ready = self.accounts.lock().ready(queue.iter().map(|waiting| waiting.price), self.host.now());
             ready >= MAX_EPOCH_ALLOWANCE || is_enough(&queue)
         };
         while !is_ready() {
@@ -299,26 +295,28 @@ impl Sealer {
     }
 }
 
-/// Bounds an epoch however many gateways feed it. Smaller proposals pass a batch that has to wait, which is then
-/// nearer the front, and the first that the caller `admits` is always taken. Copies of one that is taken cost nothing.
-fn take_one_epoch(
+/// Takes out those proposals that no fence holds back and that `spend` chooses, in the order in which they are to be judged.
+/// The copies of a batch go with it, and those of any other proposal wait for a later epoch.
+fn take_one_epoch<T>(
     queue: &mut VecDeque<Waiting>,
-    room_beside: impl Fn(u64) -> u64,
-    mut admits: impl FnMut(&Proposal) -> bool,
-) -> Vec<Waiting> {
+    mut is_fenced: impl FnMut(&Proposal) -> bool,
+    spend: impl FnOnce(&[(&Proposal, Price)]) -> (Vec<bool>, T),
+) -> (Vec<Waiting>, T) {
+    let (mut places, mut candidates) = (BTreeMap::new(), Vec::new());
+    for Waiting { proposal, price, .. } in queue.iter() {
+        places.entry(proposal.id).or_insert_with(|| {
+            (!is_fenced(proposal)).then(|| candidates.push((proposal, *price))).map(|()| candidates.len() - 1)
+        });
+    }
+    let (mut is_chosen, spent) = spend(&candidates);
     let mut taken = Vec::new();
-    let mut ids = BTreeSet::new();
-    let mut room = None;
     for waiting in std::mem::take(queue) {
-        let allowance = allowance(&waiting.proposal);
-        if allowance > 0 && ids.contains(&waiting.proposal.id) {
-            taken.push(waiting);
-        } else if room.is_none_or(|room| allowance <= room) && admits(&waiting.proposal) {
-            ids.insert(waiting.proposal.id);
-            room = Some(room.map_or_else(|| room_beside(allowance), |room| room - allowance));
-            taken.push(waiting);
-        } else {
-            queue.push_back(waiting);
+        match places[&waiting.proposal.id].filter(|&place| is_chosen[place]) {
+            Some(place) => {
+                is_chosen[place] = matches!(waiting.proposal.intent, Intent::Write(_));
+                taken.push(waiting);
+            }
+            None => queue.push_back(waiting),
         }
     }
     taken.sort_by_key(|waiting| match &waiting.proposal.intent {
@@ -330,7 +328,7 @@ fn take_one_epoch(
         Intent::OpenPin { .. } | Intent::OpenPointInTime { .. } | Intent::OpenScroll { .. } => 3,
         _ => 2,
     });
-    taken
+    (taken, spent)
 }
 
 fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, ProposeError>) {
@@ -367,25 +365,6 @@ impl Horizon {
 }
 
 #[test]
-fn costly_batches_go_in_epochs_of_their_own_and_cheap_ones_pass_them() {
-    let waiting = |(allowance, number)| {
-        let intent = Intent::Write(crate::Batch { allowance, ..Default::default() });
-        let proposal = Proposal::new(crate::ProposalId { gateway: 0, number }, Default::default(), intent);
-        Waiting { proposal, since: Duration::ZERO, answer: oneshot::channel().0 }
-    };
-    let half = MAX_EPOCH_ALLOWANCE / 2;
-    let mut queue = VecDeque::from_iter([1, 4 * half, half, half + 1, 1, 4 * half].into_iter().zip(0..).map(waiting));
-    let mut next = || {
-        Vec::from_iter(
-            take_one_epoch(&mut queue, |_| MAX_EPOCH_ALLOWANCE, |_| true)
-                .iter()
-                .map(|waiting| waiting.proposal.id.number),
-        )
-    };
-    assert_eq!([next(), next(), next()], [vec![0, 2, 4], vec![1, 3], vec![5]]);
-}
-
-#[test]
 fn a_mapping_changes_before_the_batches_of_its_epoch_are_judged() {
     let target = crate::Target {
         name: "things".into(),
@@ -396,10 +375,10 @@ fn a_mapping_changes_before_the_batches_of_its_epoch_are_judged() {
     let write = || Intent::Write(Default::default());
     let waiting = |(intent, number)| {
         let proposal = Proposal::new(crate::ProposalId { gateway: 0, number }, Default::default(), intent);
-        Waiting { proposal, since: Duration::ZERO, answer: oneshot::channel().0 }
+        Waiting { price: Price::of(&proposal), proposal, since: Duration::ZERO, answer: oneshot::channel().0 }
     };
     let mut queue =
         [write(), write(), Intent::Remap(target, Default::default())].into_iter().zip(0..).map(waiting).collect();
-    let taken = take_one_epoch(&mut queue, |_| MAX_EPOCH_ALLOWANCE, |_| true);
+    let (taken, ()) = take_one_epoch(&mut queue, |_| false, |all| (vec![true; all.len()], ()));
     assert_eq!(Vec::from_iter(taken.iter().map(|waiting| waiting.proposal.id.number)), [2, 0, 1]);
 }

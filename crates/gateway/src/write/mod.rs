@@ -2,14 +2,16 @@
 //!
 //! A request is admitted, given its indexes ([`targets`]), and queued. Queued requests are gathered into a [`batch`],
 //! which shares one sync on each partition and one proposal among them. A large request is not queued, but *goes alone*,
-//! as a batch of its own.
+//! as a batch of its own. A huge one is first cut into [`instalments`].
 
 mod batch;
 mod by_name;
 mod claim;
 mod dry_run;
+mod gathering;
 mod grants;
 mod growth;
+mod instalments;
 mod line;
 mod no_room;
 mod present;
@@ -24,11 +26,15 @@ mod teams;
 mod timing;
 mod trial;
 
+pub(crate) use gathering::start_forming_batches;
+pub use instalments::LargeBulk;
+
 use crate::admin::outcome_unknown;
 use crate::admission::{Ticket, Work};
-use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
+use crate::tuning::batches::FULL_BATCH_BYTES;
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
+use crate::write::gathering::Gathering;
 use crate::write::line::{Line, Lines};
 use crate::write::no_room::Try;
 use crate::write::rehearsal::Terms;
@@ -36,7 +42,6 @@ use crate::write::retries::Stop;
 use crate::write::retry_window::Keyed;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
-use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
 use epochal_compat::Since;
 use epochal_coordinator::{DocumentHash, Roster};
@@ -48,13 +53,12 @@ use epochal_platform::in_proportion_to;
 use epochal_routes::ids;
 use epochal_routes::messages::LARGE_SLICE_BYTES;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::{collections::VecDeque, pin::pin, time::Duration};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until};
+use std::{pin::pin, time::Duration};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+use tokio::time::Instant;
 
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
@@ -68,9 +72,8 @@ const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
 pub const WAIT_OF_A_MIRROR: Duration = Duration::from_secs(7);
 
 pub(crate) struct Queue {
-    requests: Mutex<VecDeque<Request>>,
-    arrived: Notify,
-    timing: Timing,
+    edits: Arc<Gathering>,
+    bulks: Arc<Gathering>,
     unanswered_bytes: Arc<AtomicUsize>,
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
     max_bytes: usize,
@@ -173,20 +176,36 @@ impl Gateway {
         timeout: Duration,
         was_decided: &mut bool,
     ) -> Result<Vec<WriteOutcome>, Error> {
-        let began = Instant::now();
+        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        self.try_until_decided(account, writes, keyed, timeout, was_decided, None).await
+    }
+
+    /// The same under a key whose window has begun. `aimed` is notified once the writes are on their way, unless they bring a field.
+    async fn try_until_decided(
+        &self,
+        account: &Account,
+        writes: Vec<Write>,
+        mut keyed: Option<Keyed>,
+        timeout: Duration,
+        was_decided: &mut bool,
+        aimed: Option<&Notify>,
+    ) -> Result<Vec<WriteOutcome>, Error> {
+        let (began, key) = (Instant::now(), keyed.as_ref().map(|it| it.key));
         let first = writes.first().cloned();
         let names = no_room::Names::of(&writes);
         let updates = self.limits().map(|_| sight::Updates::among(&writes));
-        let mut keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        let mut outcomes = self.attempt(account, writes, keyed.clone(), Try::First, timeout).await?;
+        let mut outcomes = match keyed.as_mut().and_then(|it| it.applied.take()) {
+            Some(retry) => Box::pin(self.0.conclude(Stop::Applied(*retry), writes, deadline(timeout))).await?,
+            None => self.attempt(account, writes, keyed.clone(), Try::First, timeout, aimed).await?,
+        };
         *was_decided = true;
         for _ in 0..TRIES_TO_FORESEE {
             let Some(again) = first.as_ref().filter(|_| rehearsal::was_unforeseen(&outcomes)) else { break };
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
-            outcomes =
-                Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::FirstAgain, left)).await?;
+            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::FirstAgain, left, None))
+                .await?;
         }
         // The key keeps this result, so it must not be one that asks for a retry with the same key.
         if let ([WriteOutcome { result: Err(error), .. }], Some(_)) = (&mut outcomes[..], key)
@@ -208,7 +227,8 @@ impl Gateway {
             };
             let Some(again) = again else { continue };
             let keyed = keyed.clone().zip(next_key).map(|(it, key)| Keyed { key, ..it });
-            let mut later = self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed())).await?;
+            let mut later =
+                self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed()), None).await?;
             later.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
             (outcomes, had_to_fit) = (later, true);
         }
@@ -228,7 +248,7 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        Ok(no_room::classify(self.attempt(account, vec![write], keyed, Try::Second, timeout).await?, true))
+        Ok(no_room::classify(self.attempt(account, vec![write], keyed, Try::Second, timeout, None).await?, true))
     }
 
     /// Reissues documents. Some may be put off, but not the first that is too costly to share a request.
@@ -247,6 +267,7 @@ impl Gateway {
         keyed: Option<Keyed>,
         which_try: Try,
         timeout: Duration,
+        aimed: Option<&Notify>,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let Shared { queue, .. } = &*self.0;
         let deadline = deadline(timeout);
@@ -289,8 +310,9 @@ impl Gateway {
             );
             ticket = self.0.admission.enter(Work::Write)?;
         }
+        aimed.filter(|_| targets.growth.is_none()).inspect(|it| it.notify_one());
         // The leader may be holding back the queue's batches until this one has been applied.
-        let mirrors = writes.first().and_then(|write| write.extras.as_ref()).is_some_and(|extras| extras.mirrors.0);
+        let mirrors = writes.first().is_some_and(mirrors);
         let claim = Arc::new(Claim::default());
         let (reply, replied) = oneshot::channel();
         let request = Request {
@@ -319,8 +341,7 @@ impl Gateway {
             let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
             self.0.host.spawn(batch.map(|()| drop((window, turn)))).detach();
         } else {
-            queue.requests.lock().push_back(request);
-            queue.arrived.notify_one();
+            queue.gathering_for(&request).add(request);
         }
         let mut waits_for_room_until = deadline - TIME_AFTER_NO_ROOM.min(timeout / 2);
         if mirrors {
@@ -362,17 +383,20 @@ impl Shared {
 /// Whether a request would delay the others of a batch: it fills one by itself, its slices are so large that the
 /// partitions may make them wait, or it is so heavy that the coordinator may.
 fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: usize) -> bool {
-    let whole = Portion { items: writes, bytes: bytes.saturating_sub(BYTES_FOR_EACH_WRITE * writes) };
     bytes >= FULL_BATCH_BYTES.min(LARGE_SLICE_BYTES * writes.clamp(1, partitions))
-        || cost::may_be_heavy(whole, partitions)
+        || cost::may_be_heavy(portion_of(writes, bytes), partitions)
+}
+
+/// All of a request, given its [`size`].
+fn portion_of(writes: usize, bytes: usize) -> Portion {
+    Portion { items: writes, bytes: bytes.saturating_sub(BYTES_FOR_EACH_WRITE * writes) }
 }
 
 impl Queue {
     pub fn new(memory: usize) -> Queue {
         Queue {
-            requests: Default::default(),
-            arrived: Default::default(),
-            timing: Timing::default(),
+            edits: Arc::default(),
+            bulks: Arc::default(),
             unanswered_bytes: Default::default(),
             max_bytes: Quota::Bodies.of(memory),
             lines: Lines::default(),
@@ -400,63 +424,10 @@ impl Queue {
         let front = self.lines.enter(line, bytes, deadline(time / 2)).await;
         front.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
     }
-
-    /// The first requests, if there are any, and if `must_be_full` only if they fill a batch.
-    fn take(&self, must_be_full: bool) -> Option<Vec<Request>> {
-        let mut requests = self.requests.lock();
-        let mut bytes = 0;
-        let fills = requests.iter().position(|request| {
-            bytes += request.size.bytes;
-            bytes >= FULL_BATCH_BYTES
-        });
-        let count = fills.map(|last| last + 1).or((!must_be_full).then_some(requests.len()))?;
-        (count > 0).then(|| requests.drain(..count).collect())
-    }
 }
 
-/// Turns the queue into batches. A full one leaves at once. One that is not full needs a *turn*, which it holds until
-/// it is sealed. So the longer one takes to be sealed, the more requests the next one holds. Its [`timing`] has it
-/// gather for as much of that time as it can.
-pub(crate) async fn form_batches(gateway: Arc<Shared>) {
-    let queue = &gateway.queue;
-    let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));
-    let mut turn = None;
-    loop {
-        while let Some(requests) = queue.take(true) {
-            gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
-        }
-        if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
-            gateway.host.spawn(run_round(gateway.clone(), queue.timing.begin_round(), requests, turn.take())).detach();
-        }
-        tokio::select! {
-            biased;
-            granted = next_turn(&gateway, &turns), if turn.is_none() => turn = granted,
-            () = queue.arrived.notified() => {}
-        }
-    }
-}
-
-async fn run_round(gateway: Arc<Shared>, round: u64, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
-    let (queue, clients) = (&gateway.queue, requests.len());
-    BatchTask::run(gateway.clone(), requests, turn).await;
-    let waiting = queue.requests.lock().len();
-    queue.timing.end_round(round, waiting + clients);
-    if gateway.coordinator.is_hasty() {
-        queue.arrived.notify_one();
-    }
-}
-
-async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
-    let turn = turns.clone().acquire_owned().await.ok();
-    let waiting = gateway.queue.requests.lock().len();
-    let departure = match gateway.coordinator.is_hasty() {
-        true => gateway.queue.timing.departure_in_haste(waiting),
-        false => gateway.queue.timing.departure(gateway.coordinator.next_seal()),
-    };
-    if let Some(departure) = departure.filter(|&departure| departure > Instant::now()) {
-        sleep_until(departure).await;
-    }
-    turn
+fn mirrors(write: &Write) -> bool {
+    write.extras.as_ref().is_some_and(|extras| extras.mirrors.0)
 }
 
 fn had_no_room(outcome: &WriteOutcome) -> bool {

@@ -3,6 +3,7 @@
 //! A key outlasts the ten minutes for retries by [`KEY_SLACK`], but a request may wait for far longer. So it is proposed
 //! only soon after its arrival, unless the coordinator has said by then that it does not know the key.
 
+use crate::write::retries::Retry;
 use crate::{Gateway, Shared, proposal_deadline};
 use epochal_compat::Since;
 use epochal_coordinator::{Decision, Intent, KEY_SLACK, KeyUse, Outcome, PROPOSAL_TTL, Proposal, RETRY_TIME, Verdict};
@@ -28,12 +29,14 @@ pub(crate) fn too_late() -> Error {
 pub(crate) struct Keyed {
     pub key: IdempotencyKey,
     pub window: Arc<RetryWindow>,
+    /// Set if the key has been looked up, and found to have a result.
+    pub applied: Option<Box<Retry>>,
 }
 
 impl Keyed {
     pub fn begin(gateway: &Gateway, key: IdempotencyKey, timeout: Duration) -> Keyed {
         let window = RetryWindow::begin(gateway, key, timeout);
-        Keyed { key: window.key, window }
+        Keyed { key: window.key, window, applied: None }
     }
 }
 
@@ -68,7 +71,12 @@ impl RetryWindow {
 
     /// For what follows a bookmark. The coordinator refuses that by itself once the bookmark is gone.
     pub fn endless(key: IdempotencyKey) -> Arc<RetryWindow> {
-        let until = Arc::new(Mutex::new(LogTime(u64::MAX)));
+        RetryWindow::until(key, LogTime(u64::MAX))
+    }
+
+    /// For a key that cannot have been used and forgotten by this time.
+    pub fn until(key: IdempotencyKey, time: LogTime) -> Arc<RetryWindow> {
+        let until = Arc::new(Mutex::new(time));
         Arc::new(RetryWindow { key, arrived: Duration::ZERO, until, _looking_up: None })
     }
 

@@ -202,7 +202,7 @@ impl Shared {
 }
 
 /// Refuses all of a request if one of its writes leads to an index that its key does not cover.
-fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
+pub(super) fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
     let mut names = BTreeSet::new();
     for name in writes.iter().map(|write| write.index.as_str()) {
         if !names.insert(name) {

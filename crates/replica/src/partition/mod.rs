@@ -268,10 +268,12 @@ impl Partition {
     ) {
         let throttle = &self.staging.throttle;
         let mut spent = budget.spent_by_each();
-        let (mut excess, mut unforeseen) = (0, 0);
+        let (mut excess, mut unforeseen, mut cost_of_large) = (0, 0, 0);
         let mut indexes = BTreeSet::new();
         for ((batch, requests), slice) in batches.iter().zip(slices) {
+            let is_large = slice.len() >= LARGE_SLICE_BYTES || self.staging.is_large(*batch);
             for (request, spent) in requests.iter().zip(&mut spent) {
+                cost_of_large += if is_large { spent } else { 0 };
                 let of_request = spent.saturating_sub(ordinary_cost(request, slice.len()));
                 if of_request > 0 {
                     excess += of_request;
@@ -289,7 +291,10 @@ impl Partition {
         let part_of = |cost: u64| cost as f64 / budget.spent_by_each().sum::<u64>().max(1) as f64;
         // If costly requests can pass for ordinary ones, memory is safe only if all slices wait.
         let of_costly = made.min((made as f64 * part_of(excess - unforeseen)) as usize);
-        throttle.charge(made - of_costly, slices.iter().map(|slice| slice.len()).max().unwrap_or(0));
+        let ordinary = made - of_costly;
+        let of_large = ordinary.min((ordinary as f64 * part_of(cost_of_large)) as usize);
+        throttle.charge(of_large, true);
+        throttle.charge(ordinary - of_large, false);
         if excess > 0 {
             throttle.charge_costly(took.mul_f64(part_of(excess)), of_costly);
         }

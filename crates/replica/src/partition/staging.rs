@@ -11,7 +11,7 @@ use epochal_coordinator::ProposalId;
 use epochal_events::{Event, emit};
 use epochal_model::LogTime;
 use epochal_platform::{Dir, Host, Wal, copying, is_damage};
-use epochal_routes::messages::{LARGE_SLICE_BYTES, Refusal, Stage};
+use epochal_routes::messages::{Refusal, Stage};
 use epochal_routes::{decode, encode};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -129,7 +129,9 @@ impl Staging {
     pub async fn stage(&self, stage: Stage, is_vouched: bool) -> Result<(), Refusal> {
         // A slice that is turned away, or staged anew, comes again and again, and must not be charged for each time.
         let is_full = self.held.lock().is_full_for(&stage, self.max_bytes);
-        if is_full || self.slice(stage.batch).is_none() && !self.throttle.admit(stage.slice.len()).await {
+        if is_full
+            || self.slice(stage.batch).is_none() && !self.throttle.admit(stage.slice.len(), stage.is_large()).await
+        {
             return Err(Refusal::NO_ROOM);
         }
         let checksum = copying(stage.slice.len(), || xxh3_64(&stage.slice));
@@ -166,6 +168,11 @@ impl Staging {
         used_room.extend(batches.filter_map(|batch| Some((now, room.remove(&batch)?))));
         let shown = used_room.partition_point(|&(applied, _)| applied + ROOM_KEPT_FOR <= now);
         used_room.drain(..shown);
+    }
+
+    /// Whether a batch's slice is held, and came as [large](Stage::is_large).
+    pub fn is_large(&self, batch: ProposalId) -> bool {
+        self.held.lock().slices.get(&batch).is_some_and(Stage::is_large)
     }
 
     pub fn is_vouched(&self, batch: ProposalId) -> bool {
@@ -215,8 +222,7 @@ impl Staging {
 impl Held {
     /// Large slices may wait long for their epoch, and must leave room for the small ones that pass them.
     fn is_full_for(&self, stage: &Stage, max_bytes: usize) -> bool {
-        let is_full =
-            self.bytes > max_bytes && (stage.slice.len() >= LARGE_SLICE_BYTES || self.small_bytes > max_bytes / 4);
+        let is_full = self.bytes > max_bytes && (stage.is_large() || self.small_bytes > max_bytes / 4);
         is_full && !self.slices.contains_key(&stage.batch)
     }
 
@@ -226,7 +232,7 @@ impl Held {
         self.remove(stage.batch);
         self.room.extend(room);
         self.bytes += stage.slice.len();
-        self.small_bytes += if_small(stage.slice.len());
+        self.small_bytes += if_small(stage);
         self.slices.insert(stage.batch, stage.clone());
     }
 
@@ -234,16 +240,16 @@ impl Held {
         self.room.remove(&batch);
         self.checksums.remove(&batch);
         self.vouched.remove(&batch);
-        let bytes = self.slices.remove(&batch).map_or(0, |stage| stage.slice.len());
-        if !self.read_back.remove(&batch) {
-            self.bytes -= bytes;
-            self.small_bytes -= if_small(bytes);
+        let was_counted = !self.read_back.remove(&batch);
+        if let Some(stage) = self.slices.remove(&batch).filter(|_| was_counted) {
+            self.bytes -= stage.slice.len();
+            self.small_bytes -= if_small(&stage);
         }
     }
 }
 
-fn if_small(bytes: usize) -> usize {
-    if bytes < LARGE_SLICE_BYTES { bytes } else { 0 }
+fn if_small(stage: &Stage) -> usize {
+    if stage.is_large() { 0 } else { stage.slice.len() }
 }
 
 impl StagingLog {
@@ -324,6 +330,7 @@ fn one_bad_slice_does_not_take_the_others_along() {
                     partition: epochal_model::PartitionId(0),
                     deadline: LogTime(1),
                     slice: vec![7; 100].into(),
+                    is_of_a_load: Default::default(),
                 };
                 log.append(batch.number, &[encode(&stage)]).unwrap();
             }
@@ -347,6 +354,7 @@ fn slices_that_are_read_back_at_a_start_leave_room_for_new_ones() {
         partition: epochal_model::PartitionId(0),
         deadline: LogTime(30_000),
         slice: vec![7; SLICE_BYTES].into(),
+        is_of_a_load: Default::default(),
     };
     epochal_platform::sim::World::run(0, |world| async move {
         let dir = world.machine("a").boot().dir();
@@ -365,12 +373,14 @@ fn slices_that_are_read_back_at_a_start_leave_room_for_new_ones() {
 
 #[test]
 fn large_slices_that_wait_for_their_epoch_leave_room_for_small_ones() {
+    use epochal_routes::messages::LARGE_SLICE_BYTES;
     use futures::FutureExt;
     let stage = |number, bytes| Stage {
         batch: ProposalId { gateway: 1, number },
         partition: epochal_model::PartitionId(0),
         deadline: LogTime(30_000),
         slice: vec![7; bytes].into(),
+        is_of_a_load: Default::default(),
     };
     epochal_platform::sim::World::run(0, |world| async move {
         let (staging, _log) = Staging::open(&world.machine("a").boot().dir(), 4 * LARGE_SLICE_BYTES).unwrap();
@@ -387,8 +397,13 @@ fn large_slices_that_wait_for_their_epoch_leave_room_for_small_ones() {
 fn a_slice_that_comes_again_is_written_once_and_answered_only_when_it_is_on_disk() {
     use futures::FutureExt;
     let batch = ProposalId { gateway: 1, number: 1 };
-    let stage =
-        Stage { batch, partition: epochal_model::PartitionId(0), deadline: LogTime(1), slice: vec![7; 100].into() };
+    let stage = Stage {
+        batch,
+        partition: epochal_model::PartitionId(0),
+        deadline: LogTime(1),
+        slice: vec![7; 100].into(),
+        is_of_a_load: Default::default(),
+    };
     epochal_platform::sim::World::run(0, |world| async move {
         let host = world.machine("a").boot();
         let (staging, writer) = Staging::open(&host.dir(), 1 << 20).unwrap();
@@ -415,8 +430,13 @@ fn a_slice_that_comes_again_is_written_once_and_answered_only_when_it_is_on_disk
 fn a_slice_that_was_spoilt_in_memory_is_not_staged_anew() {
     use futures::FutureExt;
     let batch = ProposalId { gateway: 1, number: 1 };
-    let stage =
-        Stage { batch, partition: epochal_model::PartitionId(0), deadline: LogTime(1), slice: vec![7; 100].into() };
+    let stage = Stage {
+        batch,
+        partition: epochal_model::PartitionId(0),
+        deadline: LogTime(1),
+        slice: vec![7; 100].into(),
+        is_of_a_load: Default::default(),
+    };
     epochal_platform::sim::World::run(0, |world| async move {
         let (staging, _log) = Staging::open(&world.machine("a").boot().dir(), 1 << 20).unwrap();
         staging.stage(stage.clone(), false).now_or_never();

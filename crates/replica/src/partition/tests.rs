@@ -77,8 +77,13 @@ async fn unlogged_replica(world: &World, name: &str, source: &'static str) -> Ar
     let incarnation = Incarnation { node: NodeId(0), number: 1 };
     let (staging, _log) = Staging::open(&home.staging, 1 << 20).unwrap();
     let Record::<Bytes> { sealed, mut slices, .. } = decode(&record(RIGHT)).unwrap();
-    let stage =
-        Stage { partition: ID, batch: sealed.batches[0].id, deadline: LogTime(30_000), slice: slices.remove(0) };
+    let stage = Stage {
+        partition: ID,
+        batch: sealed.batches[0].id,
+        deadline: LogTime(30_000),
+        slice: slices.remove(0),
+        is_of_a_load: Default::default(),
+    };
     // Nothing syncs here, so only a refusal is an answer.
     assert_eq!(staging.stage(stage, false).now_or_never(), None);
     let partition = Partition::new(ID, Arc::new(replica), digests, Arc::new(staging), incarnation);

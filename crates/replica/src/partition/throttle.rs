@@ -10,11 +10,11 @@
 //!
 //! There are three accounts, so that whoever makes the bytes is the one who waits: for small slices, for large ones, and
 //! for [`costly`](super::costly) ones of any size. Costly writes are often all to one document, so on a small node their
-//! partition *borrows* some of the rate that the others leave.
+//! partition *borrows* some of the rate that the others leave. Small slices go first, but a quarter of the rate is *kept* for large
+//! ones, as the leader keeps a quarter of each epoch for the oldest batches.
 
 use epochal_coordinator::ProposalId;
 use epochal_platform::TokenBucket;
-use epochal_routes::messages::LARGE_SLICE_BYTES;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -30,7 +30,9 @@ const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 /// The most that large slices, and the epochs that apply them, count against small ones, however many there are. The
 /// rest is for large slices to wait out, so no more come in meanwhile.
 const MAX_AGAINST_SMALL: Duration = Duration::from_secs(1);
-/// Likewise, the most that costly requests count against large slices.
+/// Large slices get one part in so many of the rate, however many small ones there are.
+const KEPT_SHARE: u32 = 4;
+/// The most that costly requests count against large slices.
 const MAX_AGAINST_LARGE: Duration = Duration::from_secs(2);
 /// Costly requests get one part in so many of the partition's time, and of the rate unless that is to spare.
 const COSTLY_SHARE: u32 = 2;
@@ -66,17 +68,19 @@ struct Accounts {
     large: TokenBucket,
     small: TokenBucket,
     costly: TokenBucket,
+    /// Only large slices count here, at their share of the rate.
+    kept: TokenBucket,
     /// When the present costly slice's turn ends.
     turn: Instant,
 }
 
 impl WriteThrottle {
     pub fn new(max_bytes: usize) -> WriteThrottle {
-        let [large, small, costly] = [TokenBucket(Instant::now()); 3];
+        let [large, small, costly, kept] = [TokenBucket(Instant::now()); 4];
         WriteThrottle {
             max_bytes,
             haste: AtomicU32::new(1),
-            accounts: Mutex::new(Accounts { large, small, costly, turn: Instant::now() }),
+            accounts: Mutex::new(Accounts { large, small, costly, kept, turn: Instant::now() }),
             sharing: Mutex::default(),
             node: None,
         }
@@ -88,13 +92,14 @@ impl WriteThrottle {
     }
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
-    pub async fn admit(&self, bytes: usize) -> bool {
-        let Accounts { large, small, .. } = *self.accounts.lock();
-        let wait = if bytes < LARGE_SLICE_BYTES { small.wait(LEAD_OF_SMALL) } else { large.wait(LEAD_OF_LARGE) };
+    pub async fn admit(&self, bytes: usize, is_large: bool) -> bool {
+        let Accounts { large, small, kept, .. } = *self.accounts.lock();
+        let wait =
+            if is_large { large.wait(LEAD_OF_LARGE).min(kept.wait(LEAD_OF_LARGE)) } else { small.wait(LEAD_OF_SMALL) };
         if wait > MAX_WAIT {
             return false;
         }
-        self.charge(bytes, bytes);
+        self.charge(bytes, is_large);
         if !wait.is_zero() {
             sleep(wait).await;
         }
@@ -161,7 +166,7 @@ impl WriteThrottle {
     /// Counts the time that an epoch's excess took, and the bytes that came of it.
     pub fn charge_costly(&self, took: Duration, bytes: usize) {
         let time = self.time_for_costly(bytes);
-        self.node.iter().for_each(|node| node.charge(bytes, bytes));
+        self.node.iter().for_each(|node| node.charge(bytes, true));
         let mut accounts = self.accounts.lock();
         let spare = time.min(LEAD_TO_SPARE.saturating_sub(accounts.large.wait(Duration::ZERO)));
         let of_rate = spare + COSTLY_SHARE * (time - spare);
@@ -182,16 +187,39 @@ impl WriteThrottle {
     }
 
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
-    /// `slice_bytes` is the size of the largest slice that they come from.
-    pub fn charge(&self, bytes: usize, slice_bytes: usize) {
-        self.node.iter().for_each(|node| node.charge(bytes, slice_bytes));
-        let mut accounts = self.accounts.lock();
+    pub fn charge(&self, bytes: usize, are_of_large: bool) {
+        self.node.iter().for_each(|node| node.charge(bytes, are_of_large));
+        let Accounts { large, small, kept, .. } = &mut *self.accounts.lock();
         let time = self.time_for(bytes) / self.haste.load(Relaxed);
-        accounts.large.charge(time, HELD_FOR);
-        // No one request, however much it makes, is to keep other clients' small writes waiting.
-        let max_debt = if slice_bytes < LARGE_SLICE_BYTES { HELD_FOR } else { MAX_AGAINST_SMALL };
-        accounts.small.charge(time.min(LEAD_OF_SMALL), max_debt);
+        large.charge(time, HELD_FOR);
+        if !are_of_large {
+            return small.charge(time.min(LEAD_OF_SMALL), HELD_FOR);
+        }
+        // Small slices have to make room for the kept share. Beyond that, no request is to keep them waiting, however much it makes.
+        let of_share = time.min(HELD_FOR.saturating_sub(kept.wait(Duration::ZERO)) / KEPT_SHARE);
+        kept.charge(KEPT_SHARE * time, HELD_FOR);
+        small.charge(of_share, HELD_FOR);
+        small.charge(time - of_share, MAX_AGAINST_SMALL);
     }
+}
+
+#[test]
+fn large_slices_keep_a_quarter_of_the_rate_beside_a_flood_of_small_ones() {
+    epochal_platform::sim::World::run(0, |_| async {
+        // The rate is 10 MB a second.
+        let throttle = WriteThrottle::new(70 << 20);
+        let end = Instant::now() + Duration::from_secs(100);
+        let flood = async |bytes, is_large| {
+            let mut admitted = 0;
+            while Instant::now() < end {
+                admitted += if throttle.admit(bytes, is_large).await { bytes } else { 0 };
+                sleep(Duration::from_millis(1)).await;
+            }
+            admitted >> 20
+        };
+        let (small, large) = futures::future::join(flood(60_000, false), flood(1 << 20, true)).await;
+        assert!(small.abs_diff(750) < 40 && large.abs_diff(250) < 20, "{small} and {large} MB");
+    });
 }
 
 #[test]
@@ -201,16 +229,16 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
         let began = Instant::now();
         let mut slices = 0;
         while began.elapsed() < 10 * HELD_FOR {
-            slices += u32::from(throttle.admit(1 << 20).await);
-            throttle.charge(4 << 20, 1 << 20);
+            slices += u32::from(throttle.admit(1 << 20, true).await);
+            throttle.charge(4 << 20, true);
             let asked = Instant::now();
-            assert!(throttle.admit(100).await && asked.elapsed().is_zero());
+            assert!(throttle.admit(100, false).await && asked.elapsed().is_zero());
         }
         assert!((138..=145).contains(&slices), "{slices}");
-        throttle.charge(100 << 20, 100);
-        assert!(throttle.admit(100).await);
-        throttle.charge(100 << 20, 100);
-        assert!(!throttle.admit(100).await);
+        throttle.charge(100 << 20, false);
+        assert!(throttle.admit(100, false).await);
+        throttle.charge(100 << 20, false);
+        assert!(!throttle.admit(100, false).await);
     });
 }
 
@@ -222,7 +250,7 @@ fn a_load_hurries_only_for_as_long_as_it_may() {
             throttle.hurry(times);
             let (began, mut megabytes) = (Instant::now(), 0_u32);
             while began.elapsed() < Duration::from_secs(100) {
-                megabytes += u32::from(throttle.admit(1 << 20).await);
+                megabytes += u32::from(throttle.admit(1 << 20, true).await);
             }
             assert!(megabytes.abs_diff(expected) < 30, "{megabytes}");
         }
@@ -234,10 +262,10 @@ fn huge_bulks_are_paid_off_by_large_slices_alone() {
     epochal_platform::sim::World::run(0, |_| async {
         let throttle = WriteThrottle::new(70 << 20);
         let began = Instant::now();
-        assert!(throttle.admit(25 << 20).await);
-        (0..10).for_each(|_| throttle.charge(100 << 20, 25 << 20));
-        assert!(throttle.admit(100).await && began.elapsed().is_zero());
-        assert!(!throttle.admit(1 << 20).await);
+        assert!(throttle.admit(25 << 20, true).await);
+        (0..10).for_each(|_| throttle.charge(100 << 20, true));
+        assert!(throttle.admit(100, false).await && began.elapsed().is_zero());
+        assert!(!throttle.admit(1 << 20, true).await);
     });
 }
 
@@ -250,7 +278,7 @@ fn costly_slices_come_in_one_at_a_time_and_pay_for_their_time_alone() {
         let wait = throttle.take_turn().unwrap_err();
         assert_eq!(wait, Duration::from_secs(2));
         let asked = Instant::now();
-        assert!(throttle.admit(100).await && throttle.admit(1 << 20).await && asked.elapsed().is_zero());
+        assert!(throttle.admit(100, false).await && throttle.admit(1 << 20, true).await && asked.elapsed().is_zero());
         tokio::time::sleep(wait).await;
         assert!(throttle.take_turn().is_ok() && !throttle.debt().is_zero());
     });
@@ -271,14 +299,14 @@ fn costly_slices_get_the_whole_rate_only_while_it_is_to_spare() {
                         megabytes += 1;
                     }
                     let asked = Instant::now();
-                    assert!(throttle.admit(100).await && asked.elapsed().is_zero());
+                    assert!(throttle.admit(100, false).await && asked.elapsed().is_zero());
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
                 megabytes
             };
             let load = async {
                 while has_load && Instant::now() < end {
-                    throttle.admit(1 << 20).await;
+                    throttle.admit(1 << 20, true).await;
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
             };
