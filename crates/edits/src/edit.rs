@@ -362,8 +362,13 @@ impl<'a> Edit<'a> {
                     Some(provenance) => Some(Precedent::Provenance(provenance)),
                     None => live.map(|(old, source)| Precedent::Version(old, source)),
                 };
-                let mut pricing =
-                    Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge, for_outgrown };
+                let mut pricing = Pricing {
+                    schema,
+                    group_rows: &mut self.group_rows,
+                    surcharge: &mut self.surcharge,
+                    for_outgrown,
+                    version: self.head.cluster_version.0,
+                };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
                 let costs = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
                 // Any routing reaches a document that has none. A patch must not hide it from those who give none.

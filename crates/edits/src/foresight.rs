@@ -6,7 +6,7 @@ use crate::documents::{Stamp, Version};
 use crate::panics::guarded;
 use crate::prices::{GroupRows, KEYS_AT_A_GLANCE, of_showing};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::cost::{CostMeter, Grant, MAX_GROWN_COST, is_too_costly};
 use epochal_model::{ColumnId, Document, Epoch, EpochHead, Error, ErrorKind, Index, Prepaid, Schema, Seq, Write};
 use epochal_routes::messages::ItemRef;
@@ -92,6 +92,7 @@ pub fn forecast(
     (old, source): (Option<&Document>, Option<&[u8]>),
     (index, schema): (&Index, &Schema),
     grant: Grant,
+    version: ClusterVersion,
 ) -> Option<Forecast> {
     let (limit, for_outgrown) = (grant.allowance, ForOutgrown::of(grant));
     let (old, extras) = (old.map(version_of), write.extras.as_deref());
@@ -109,7 +110,7 @@ pub fn forecast(
     let usable = precedent.filter(|_| limit >= MAX_GROWN_COST);
     let (mut analysis, meter) = (Analysis::default(), CostMeter::new(limit));
     let (group_rows, surcharge) = (&mut GroupRows::new(index), &mut 0);
-    let mut pricing = Pricing { schema, group_rows, surcharge, for_outgrown };
+    let mut pricing = Pricing { schema, group_rows, surcharge, for_outgrown, version };
     let outcome = pricing.analyse(source, usable, &mut analysis, &meter).map(|(kept, _)| kept);
     let is_open = |error: &Error| {
         let may_be_excused = precedent.is_some() && usable.is_none();

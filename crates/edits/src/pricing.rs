@@ -5,9 +5,10 @@ use crate::decision::check_size;
 use crate::documents::Version;
 use crate::panics::read_guarded;
 use crate::prices::{self, GroupRows, Quote};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::{
     CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_OUTGROWN_COST_BESIDE_WRITES, is_too_costly,
-    too_costly, too_far_outgrown, too_far_outgrown_beside_writes,
+    too_costly, too_costly_to_be_new, too_far_outgrown, too_far_outgrown_beside_writes,
 };
 use epochal_model::{Error, ErrorKind, FieldId, Provenance, Schema};
 use epochal_source::Analysis;
@@ -33,6 +34,7 @@ pub(crate) struct Pricing<'a> {
     pub surcharge: &'a mut u64,
     /// See [`Grant::outgrown`](epochal_model::cost::Grant::outgrown).
     pub for_outgrown: Option<ForOutgrown>,
+    pub version: ClusterVersion,
 }
 
 impl Pricing<'_> {
@@ -46,9 +48,17 @@ impl Pricing<'_> {
         meter: &CostMeter,
     ) -> Result<(u64, usize), Error> {
         check_size(source)?;
-        let own = CostMeter::new(MAX_DOCUMENT_COST.min(meter.left()));
-        let quote = self.read(self.schema, source, analysis, &own);
-        let quote = quote.and_then(|quote| own.charge(quote.values).map(|()| quote));
+        let limit = self.limit_if_new(precedent);
+        let (mut quote, mut own) =
+            self.read_within(limit.map_or(u64::MAX, |it| it + of_storing(source)), source, analysis, meter);
+        if let Some(limit) = limit.filter(|it| own.spent() > it + of_storing(source)) {
+            let spent = own.spent().min(limit + of_storing(source));
+            if !self.has_grown_beyond(limit, precedent, analysis) {
+                return meter.charge(spent as usize).and(Err(too_costly_to_be_new(limit)));
+            }
+            *self.surcharge += spent;
+            (quote, own) = self.read_within(u64::MAX, source, analysis, meter);
+        }
         // What no smaller bulk would cure has its own error, and costs its request no more than the limit.
         meter.charge(own.spent().min(MAX_DOCUMENT_COST) as usize)?;
         let (quote, cost) = match precedent {
@@ -60,7 +70,37 @@ impl Pricing<'_> {
         Ok((cost, quote.values))
     }
 
-    /// For a source that is too costly for a new document.
+    fn read_within(
+        &self,
+        limit: u64,
+        source: &[u8],
+        analysis: &mut Analysis,
+        meter: &CostMeter,
+    ) -> (Result<Quote, Error>, CostMeter) {
+        let own = CostMeter::new(limit.min(MAX_DOCUMENT_COST).min(meter.left()));
+        let quote = self.read(self.schema, source, analysis, &own);
+        (quote.and_then(|quote| own.charge(quote.values).map(|()| quote)), own)
+    }
+
+    /// The [lower limit](Schema::max_new_document_cost), unless the document is known to have been accepted beyond it.
+    fn limit_if_new(&self, precedent: Option<Precedent>) -> Option<u64> {
+        self.schema.max_new_document_cost(self.version).filter(|&limit| match precedent {
+            Some(Precedent::Version(old, source)) => old.cost <= limit + of_storing(source),
+            Some(Precedent::Provenance(_)) => false,
+            None => true,
+        })
+    }
+
+    /// Whether more groups or a wider mapping have taken the old version beyond that limit.
+    fn has_grown_beyond(&mut self, limit: u64, precedent: Option<Precedent>, analysis: &mut Analysis) -> bool {
+        let Some(Precedent::Version(_, source)) = precedent else { return false };
+        let own = CostMeter::new(limit + of_storing(source));
+        let _ = self.read(self.schema, source, analysis, &own).and_then(|quote| own.charge(quote.values));
+        *self.surcharge += own.spent().min(limit + of_storing(source));
+        own.is_over()
+    }
+
+    /// For a source that is too costly for any new document.
     fn judge_by(
         &mut self,
         precedent: Precedent,
@@ -174,7 +214,7 @@ impl Pricing<'_> {
     }
 
     fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
-        meter.charge(prices::SOURCE_BYTE * source.len())?;
+        meter.charge(of_storing(source) as usize)?;
         read_guarded(analysis, |it| it.read_metered(schema, source, meter))?;
         Ok(self.group_rows.quote(analysis))
     }
@@ -204,6 +244,10 @@ impl Price {
     fn size(&self) -> u64 {
         self.reading + self.quote.values_of_a_row() as u64
     }
+}
+
+fn of_storing(source: &[u8]) -> u64 {
+    (prices::SOURCE_BYTE * source.len()) as u64
 }
 
 /// An outgrown version keeps as its cost the most that any other may, and its [size](Price::size) on top.

@@ -1,9 +1,9 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
 use crate::partition::{Applied, Partition, item, patch, put};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
-use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Provenance};
+use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Provenance, Schema};
 use epochal_routes::messages::Item;
 use serde_json::{Map, Value as Json, json};
 
@@ -362,4 +362,36 @@ async fn the_deletion_of_an_outgrown_document_takes_back_the_same_postings_witho
     };
     // That of a build which read the numbers again.
     assert_eq!(digest.await, 12_167_893_721_080_530_260);
+}
+
+#[tokio::test]
+async fn a_new_document_has_a_lower_limit_than_one_that_is_stored_restored_copied_or_has_grown() {
+    let mut partition = Partition::new(json!({"codes": {"type": "keyword"}})).await;
+    let (large, ordinary) = (codes(100_000), codes(45_000));
+    assert_eq!(partition.apply(&[vec![put("stored", &large)]]).outcomes, [[Ok(1)]]);
+    partition.head.cluster_version = Since(ClusterVersion::V10);
+    let from = |provenance, id| {
+        let extras = Extras { provenance: Since(Some(provenance)), ..Extras::default() };
+        Item { extras: Some(extras.into()), ..put(id, &large) }
+    };
+    let fields = Vec::from_iter(partition.index.schema.iter().map(|(id, _)| id));
+    for (groups, write, outcome) in [
+        (4, put("new", &large), TOO_COSTLY),
+        (4, put("new", &ordinary), Ok(1)),
+        (4, patch("new", large.clone()), TOO_COSTLY),
+        (4, put("picture", &picture(15 << 20)), Ok(1)),
+        (4, patch("stored", codes(110_000)), Ok(2)),
+        (4, item("stored", Action::Reissue), Ok(2)),
+        (4, from(Provenance::Backup, "restored"), Ok(1)),
+        (4, from(Provenance::Copy { shared: fields.clone(), indexed: fields }, "copied"), Ok(1)),
+        (4, patch("copied", json!({"n": 1})), Ok(2)),
+        (8, put("later", &ordinary), TOO_COSTLY),
+        (8, patch("new", json!({"n": 1})), Ok(2)),
+        (8, patch("new", json!({"n": 2})), Ok(3)),
+    ] {
+        partition.index.groups = Grouping::founding(groups);
+        assert_eq!(partition.apply(&[vec![write]]).outcomes, [[outcome]]);
+    }
+    partition.index.schema.settings.insert(Schema::DOCUMENT_COST_LIMIT.into(), "200000000".into());
+    assert_eq!(partition.apply(&[vec![put("later", &ordinary)]]).outcomes, [[Ok(1)]]);
 }

@@ -8,14 +8,17 @@
 //! its own allowance, which nobody else can touch, and then draws on the epoch's [`reserve`]. Its gateway sets the
 //! limits of both in a [`Grant`], which goes through the log with it.
 
-use crate::{Error, ErrorKind, Quota};
-use epochal_compat::Since;
+use crate::{Error, ErrorKind, Quota, Schema};
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 
 /// The most that a client may make one version of a document cost. Replacing it costs half as much again. What more
 /// groups or a wider mapping add to that later is not held against it.
 pub const MAX_DOCUMENT_COST: u64 = 320_000_000;
+/// The most that a new document may cost by default, beside what its bytes cost to store. One thread edits or deletes it, which takes
+/// the costliest shapes some 4 ns a unit. A stored one that costs more is held only to [`MAX_DOCUMENT_COST`].
+pub const MAX_NEW_DOCUMENT_COST: u64 = 100_000_000;
 /// A document is *outgrown* if more groups or a wider mapping have made it cost more than this.
 pub const MAX_GROWN_COST: u64 = 2 * MAX_DOCUMENT_COST;
 /// The most that a write may make an outgrown document cost. Every later write waits for it, as for the largest bulk.
@@ -56,6 +59,18 @@ const MIN_OUTLIER_BYTES: usize = 16 << 10;
 const RESERVE: u64 = MAX_DRAW * 3 / 2;
 /// A group takes the feeds of all partitions in one record, so their reserves together must be bounded too.
 const MAX_FULL_RESERVES: u64 = 4;
+
+impl Schema {
+    /// The setting that raises [`MAX_NEW_DOCUMENT_COST`].
+    pub const DOCUMENT_COST_LIMIT: &str = "mapping.document_cost.limit";
+
+    /// What a new document may cost beside its bytes, unless only [`MAX_DOCUMENT_COST`] limits it.
+    pub fn max_new_document_cost(&self, version: ClusterVersion) -> Option<u64> {
+        let given = self.settings.get(Schema::DOCUMENT_COST_LIMIT).and_then(|limit| limit.parse().ok());
+        let limit = given.unwrap_or(0).max(MAX_NEW_DOCUMENT_COST);
+        (version >= ClusterVersion::V10 && limit < MAX_DOCUMENT_COST).then_some(limit)
+    }
+}
 
 /// What one request may spend at one partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -266,6 +281,12 @@ const TOO_COSTLY: &str = "the document is too costly to index; give it fewer wor
 #[cold]
 pub fn too_costly() -> Error {
     ErrorKind::BadDocument.because(TOO_COSTLY)
+}
+
+/// The same for one that is over [`Schema::max_new_document_cost`].
+pub fn too_costly_to_be_new(limit: u64) -> Error {
+    let setting = Schema::DOCUMENT_COST_LIMIT;
+    ErrorKind::BadDocument.because(format!("with an [index.{setting}] of {limit}, {TOO_COSTLY}"))
 }
 
 /// Whether a write failed for a [`CostMeter`]'s limit. That has no kind of its own, which older nodes would not know.

@@ -6,6 +6,7 @@ use crate::warnings::Warnings;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
+use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_NEW_DOCUMENT_COST};
 use epochal_model::{
     AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, Namesakes, Pattern, Pipeline, Schema, Tokenizer,
 };
@@ -138,6 +139,13 @@ impl Changes {
                 let max = Schema::MAX_NESTED_OBJECTS;
                 if limit > max as u64 {
                     warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
+                }
+                self.keep(name, limit.into())?;
+            }
+            Schema::DOCUMENT_COST_LIMIT => {
+                let (limit, least, most) = (json::count(&name, value)?, MAX_NEW_DOCUMENT_COST, MAX_DOCUMENT_COST);
+                if !(least..=most).contains(&limit) {
+                    return Err(Failure::illegal(format!("[index.{name}] must be from {least} to {most}")));
                 }
                 self.keep(name, limit.into())?;
             }

@@ -63,8 +63,8 @@ fn a_search_box_takes_a_text_of_many_synonyms_and_finds_any_one_of_them() {
         "analyzer": {"same": {"tokenizer": "standard", "filter": ["same"]}},
     });
     let fields = json!({"title": {"type": "search_as_you_type", "analyzer": "same", "search_analyzer": "standard"}});
-    let (server, definition) =
-        (Server::start(), json!({"settings": {"analysis": analysis}, "mappings": {"properties": fields}}));
+    let settings = json!({"analysis": analysis, "mapping.document_cost.limit": 320_000_000});
+    let (server, definition) = (Server::start(), json!({"settings": settings, "mappings": {"properties": fields}}));
     load(&server.client(), definition, [json!({"title": "a9 b9 c9 ".repeat(1000)})]);
     for text in ["a9 b9 c9", "a19 b9 c9", "a9 b19 c9", "a9 b9 c19"] {
         assert_eq!(found(&server.client(), json!({"match": {"title._3gram": text}})), "0", "{text}");

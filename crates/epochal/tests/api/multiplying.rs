@@ -47,6 +47,7 @@ fn a_request_whose_parts_could_never_fit_together_is_refused_whole() {
     // A document that adds a field is analyzed on the gateway, here once for each of 500 fields.
     let copies = Value::from_iter((0..500).map(|n| (format!("f{n}"), json!({"type": "text"}))));
     client.put("/wide", json!({"mappings": {"properties": {"title": {"type": "text", "fields": copies}}}})).ok();
+    client.put("/wide/_settings", json!({"mapping.document_cost.limit": 320_000_000})).ok();
     let title: String = (0..30_000).map(|n| format!("w{n} ")).collect();
     never_fits(client.put("/wide/_doc/1?timeout=30s", json!({"new": 1, "title": title})));
 

@@ -207,6 +207,7 @@ fn a_document_with_very_many_keywords_is_not_spelt_out_for_each_term_that_finds_
     let cluster = Cluster::start_with(&["--nodes", "3", "--groups", "4"]);
     let client = cluster.client(0);
     create_shop(&client);
+    client.put("/shop/_settings", json!({"mapping.document_cost.limit": 320_000_000})).ok();
     let tags = Vec::from_iter((0..100_000).map(|n| format!("t{n}")));
     client.put("/shop/_doc/1?timeout=60s", json!({"tags": tags, "price": 7})).ok();
     let search =

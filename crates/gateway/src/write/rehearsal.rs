@@ -123,6 +123,7 @@ impl Shared {
         let partitions = roster.layout.as_ref().ok_or_else(no_majority)?.partitions();
         let mut purse =
             terms.which_try.is_first().then(|| Purse::new(self, writes, terms.id_seed, targets.estimate, partitions));
+        let version = self.coordinator.roster().cluster_version;
         let max_pricing = if terms.which_try.is_first() { MAX_GROWN_COST } else { MAX_DOCUMENT_COST / 4 };
         let mut written = BTreeMap::<Key, Earlier>::new();
         let (mut room, mut stretch) = (catalog.room_for(limits), Stretch::default());
@@ -143,6 +144,7 @@ impl Shared {
                 write,
                 position,
                 index,
+                version,
                 copy_began,
                 discovery,
                 room: &mut room,

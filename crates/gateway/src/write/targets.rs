@@ -112,7 +112,8 @@ impl Targets {
 /// Whether a document that reached its index was refused for too many fields or nested objects, or the like.
 pub(super) fn is_for_a_limit(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::IllegalArgument | ErrorKind::Blocked | ErrorKind::WriteBlocked)
-        || (error.kind == ErrorKind::BadDocument && error.reason.contains(Schema::NESTED_OBJECTS_LIMIT))
+        || error.kind == ErrorKind::BadDocument
+            && [Schema::NESTED_OBJECTS_LIMIT, Schema::DOCUMENT_COST_LIMIT].iter().any(|it| error.reason.contains(it))
 }
 
 impl Shared {

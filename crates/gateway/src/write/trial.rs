@@ -33,6 +33,7 @@ pub(super) struct Trial<'a, 'b> {
     pub write: &'a Write,
     pub position: u32,
     pub index: &'a Index,
+    pub version: epochal_compat::ClusterVersion,
     pub copy_began: Option<Epoch>,
     pub discovery: &'b mut Discovery<'a>,
     pub room: &'b mut MappingRoom<'a>,
@@ -208,11 +209,11 @@ impl<'a, 'b> Trial<'a, 'b> {
     /// Prices the write under a mapping, given the version that it meets and the source that it comes to. In a first try, that
     /// gives `None` for an outgrown document, or if the request lacks the memory.
     fn pricer(&self) -> impl Fn(&Schema, Option<&Document>, Option<&[u8]>) -> Option<Forecast> + use<'a, 'b> {
-        let Trial { write, index, scratch, deadline, grant, max_pricing, .. } = *self;
+        let Trial { write, index, scratch, deadline, grant, max_pricing, version, .. } = *self;
         move |schema, old, source| {
             let price = |grant: Grant| {
                 let work = work_to_run(grant.allowance);
-                in_proportion_to(work, || forecast(write, (old, source), (index, schema), grant))
+                in_proportion_to(work, || forecast(write, (old, source), (index, schema), grant, version))
             };
             if let Some(grant) = grant {
                 return price(grant);
