@@ -2,6 +2,7 @@
 
 mod admittance;
 mod clocks;
+mod downloads;
 mod following;
 mod histories;
 mod namesakes;

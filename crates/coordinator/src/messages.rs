@@ -14,6 +14,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 requests! {
     200 => LeaderRequest -> LeaderReply,
     201 => Follow -> Followed,
+    270 => FollowAbridged -> Option<Vec<Arc<AbridgedEpoch>>>,
+    271 => ReadCarried -> Option<Option<Vec<Arc<Index>>>>,
     202 => Report -> Receipt,
     230 => Reports -> (),
     231 => ReadLaidOut -> Option<Arc<Roster>>,
@@ -125,6 +127,26 @@ pub(crate) enum Followed {
     /// Empty if nothing came in time.
     Epochs(Vec<Arc<Sealed>>),
     BelowHorizon,
+}
+
+/// The same for epochs without their mappings. The answer is `None` below the horizon. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FollowAbridged(pub Follow);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AbridgedEpoch {
+    /// Of its indexes it has only small ones that have just changed.
+    pub sealed: Sealed,
+    /// All of them, in order. Each has been the same in every epoch that has carried it, from the one that is given on.
+    pub unchanged_since: Vec<(IndexId, Epoch)>,
+}
+
+/// Asks for some of the indexes that an epoch carries. The answer is `None` if the member does not get to the epoch soon, and
+/// has `None` if that is below the horizon. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadCarried {
+    pub epoch: Epoch,
+    pub indexes: BTreeSet<IndexId>,
 }
 
 /// A replica tells how far it has got.
@@ -243,6 +265,8 @@ pub struct ReadWatermark {
     pub may_omit: Since<7, bool>,
     /// Unused.
     pub expired: Since<7, Epoch>,
+    /// Whether a [large](Catalog::is_large) catalog is to be left out, so that it can be downloaded from just one member.
+    pub may_withhold: Since<10, bool>,
 }
 
 /// No member announces an epoch for longer, since its writes wait meanwhile.
@@ -271,6 +295,8 @@ pub struct Watermark {
     pub expired: Since<7, Epoch>,
     /// Whose answers it may be counted with.
     pub tenures: Since<9, crate::Tenures>,
+    /// Whether the member has a newer catalog after all, and the asker's may not cover `sealed`.
+    pub withholds_catalog: Since<10, bool>,
 }
 
 /// Has a member call a node, and say which process has answered.

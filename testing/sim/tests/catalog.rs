@@ -151,6 +151,27 @@ fn the_mapping_of_an_index_that_is_deleted_is_not_sent_again() {
     });
 }
 
+/// The network is slow enough that every member is asked for each epoch.
+#[test]
+fn each_node_gets_a_large_mapping_once_and_not_with_every_epoch() {
+    const MAPPING_BYTES: usize = 500_000;
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        let slow = cluster.impose(&[GATEWAYS, REPLICAS].concat(), &[SlowNetwork(SECOND / 10)]);
+        let before = cluster.bytes_sent(&MEMBERS);
+        let schema = Schema { meta: Some("x".repeat(MAPPING_BYTES)), ..Schema::default() };
+        ask(cluster, GATEWAYS[0], async |it| it.create_index("large", 1, schema, 20 * SECOND).await).await.unwrap();
+        for gateway in GATEWAYS.repeat(4) {
+            let write = Write { action: Action::Index("{}".into()), ..Write::reissue("large", "1".into()) };
+            let outcomes = ask(cluster, gateway, async |it| it.write(vec![write], None, 20 * SECOND).await).await;
+            outcomes.unwrap()[0].result.as_ref().unwrap();
+        }
+        cluster.lift(slow);
+        // Beside one for each other node, a member may pass the proposal on, and the leader sends it to the other two.
+        let copies = (cluster.bytes_sent(&MEMBERS) - before) / MAPPING_BYTES;
+        assert!(copies <= GATEWAYS.len() + REPLICAS.len() + MEMBERS.len(), "{copies} copies were sent");
+    });
+}
+
 /// A slow network stands in for a large bulk, which takes longer to aim and to stage than the rules stay the same.
 #[test]
 fn writes_and_changes_of_their_mappings_rules_take_turns() {

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+const LARGE_BYTES: usize = 64 << 10;
+
 /// What a catalog lacks, as it is the same in the version that the asker named.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Omitted {
@@ -112,6 +114,18 @@ fn is_untouched(old: &Entry, new: &Entry) -> bool {
 }
 
 impl Catalog {
+    /// Whether small calls must not queue behind it, nor three members send it at once.
+    pub fn is_large(&self) -> bool {
+        let mappings = self.entries.iter().map(|entry| entry.index.schema.weight());
+        let mut sum = 0;
+        let mut weights = mappings.chain(self.templates.iter().map(|template| template.weight()));
+        // Those are most of a large one, and quicker to weigh than to encode.
+        weights.any(|weight| {
+            sum += weight;
+            sum > LARGE_BYTES
+        }) || epochal_compat::encode(self).len() > LARGE_BYTES
+    }
+
     /// Puts back what was left out, from the version that was named.
     pub fn complete(&mut self, Omitted { indexes, has_keys, has_templates, links }: &Omitted, known: &Catalog) {
         let entry = |&(id, deleted)| Entry { deleted, ..known.entry(id).expect("it was in that version").clone() };

@@ -4,9 +4,10 @@
 //! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`] and within a [`budget`], and acts on nodes that have
 //! fallen silent ([`failure_detector`], [`destinations`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
 //! taking part. At a poison epoch, [`standstill`] keeps reads going, and so do [`renewals`] during an election.
-//! Partitions are told the [`headroom`] on the groups' disks. A member that replaces another sees to its [`succession`].
+//! Partitions are sent each [`carried`] mapping once, and are told the [`headroom`] on the groups' disks. A member that replaces another sees to its [`succession`].
 
 mod budget;
+mod carried;
 mod contests;
 mod destinations;
 mod failure_detector;
@@ -36,6 +37,7 @@ use crate::messages::*;
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Roster, Seat};
+use carried::Carried;
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
 use epochal_events::{Event, emit};
@@ -74,6 +76,7 @@ pub struct Coordinator {
     quorum: Mutex<QuorumTracker>,
     notice: Arc<Notice>,
     abridger: Mutex<Abridger>,
+    carried: Mutex<Carried>,
     standstill: Mutex<Standstill>,
     renewals: Renewals,
     headrooms: Headrooms,
@@ -106,6 +109,7 @@ impl Coordinator {
             quorum: Default::default(),
             notice: Arc::default(),
             abridger: Mutex::default(),
+            carried: Mutex::default(),
             standstill: Mutex::default(),
             failure_detector: Default::default(),
             renewals: Default::default(),
@@ -117,6 +121,8 @@ impl Coordinator {
         host.spawn(Watchdog::run(this.clone())).detach();
         rpc.serve_with(&this, Self::serve_or_forward);
         rpc.serve_with(&this, Self::follow);
+        rpc.serve_with(&this, Self::follow_abridged);
+        rpc.serve_with(&this, Self::read_carried);
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
         rpc.serve_with(&this, Self::read_watermark);
@@ -340,6 +346,8 @@ impl Coordinator {
         } else {
             (Some(state.catalog.clone()), Since::default())
         };
+        let is_withheld = asked.may_withhold.0 && catalog.as_ref().is_some_and(|it| it.is_large());
+        let (catalog, omitted) = if is_withheld { Default::default() } else { (catalog, omitted) };
         // A round that has chosen its epoch asks again if it lacks the catalog, and the watermark may have risen since.
         Some(Watermark {
             epoch: progress.watermark,
@@ -352,6 +360,7 @@ impl Coordinator {
             times_of_day: Since::default(),
             expired: Since::default(),
             tenures,
+            withholds_catalog: Since(is_withheld),
         })
     }
 

@@ -32,7 +32,16 @@ impl Coordinator {
 
     async fn another_has_a_watermark(&self, at_most: Epoch) -> bool {
         let (known, wait_for, notice, may_omit, expired) = Default::default();
-        let request = ReadWatermark { known, wait_for, roster: u64::MAX, catalog: u64::MAX, notice, may_omit, expired };
+        let request = ReadWatermark {
+            known,
+            wait_for,
+            roster: u64::MAX,
+            catalog: u64::MAX,
+            notice,
+            may_omit,
+            expired,
+            may_withhold: Default::default(),
+        };
         let others = self.members.iter().enumerate().filter(|&(seat, _)| seat != self.me);
         let calls = Vec::from_iter(others.map(|(_, it)| timeout(MEMBER_TIMEOUT, self.rpc.call(it, &request))));
         join_all(calls).await.iter().any(|reply| matches!(reply, Ok(Ok(Some(theirs))) if theirs.epoch <= at_most))

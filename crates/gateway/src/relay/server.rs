@@ -72,13 +72,18 @@ impl Server {
 
     async fn read_view(self: Arc<Self>, asker: ReadView) -> Option<Watermark> {
         let View { epoch, sealed, time, catalog, .. } = self.watermarks().fresh().await.ok()?;
+        let catalog = Some(catalog).filter(|catalog| catalog.version > asker.catalog);
+        // A gateway that is told of no epoch that its catalog covers asks the members, which send only what has changed.
+        let (catalog, sealed) =
+            if catalog.as_ref().is_some_and(|it| it.is_large()) { (None, Epoch(0)) } else { (catalog, sealed) };
         Some(Watermark {
+            withholds_catalog: Default::default(),
             tenures: Default::default(),
             epoch,
             sealed,
             time,
             roster: Some(self.coordinator.roster()).filter(|roster| roster.version > asker.roster),
-            catalog: Some(catalog).filter(|catalog| catalog.version > asker.catalog),
+            catalog,
             announced: Default::default(),
             omitted: Default::default(),
             times_of_day: Default::default(),

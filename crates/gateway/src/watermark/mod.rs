@@ -8,13 +8,14 @@
 //!
 //! One such *round* serves all the reads that arrived before it began. They need not wait for it to [start](speculation).
 
+mod catalog;
 pub mod speculation;
 #[cfg(test)]
 mod tests;
 
 use crate::relay::{READ_TIMEOUT, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Client, Leftover, ReadWatermark, Roster, Tenures, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
@@ -64,6 +65,8 @@ pub(crate) struct Watermarks {
     heard: Arc<Mutex<Heard>>,
     /// For each member, whether a call is under way that may bring the catalog.
     is_fetching: Arc<[AtomicBool]>,
+    /// Whether a large one is being [downloaded](catalog).
+    is_downloading: Arc<AtomicBool>,
     /// A member, and until when.
     shunned: Mutex<Option<(usize, Duration)>>,
     rounds_begun: AtomicU64,
@@ -97,6 +100,9 @@ impl Heard {
     fn learn_catalog(heard: &Mutex<Heard>, coordinator: &Client, watermark: &mut Watermark) {
         // It says which partitions own the epochs up to `sealed`, and no round may be there to hear this answer.
         coordinator.learn_roster(watermark.roster.take());
+        if watermark.withholds_catalog.0 {
+            return;
+        }
         let known = heard.lock().catalog.clone();
         let mut newer = watermark.catalog.take().filter(|catalog| catalog.version > known.version);
         // Reads that are under way keep the older copies alive.
@@ -164,6 +170,7 @@ impl Watermarks {
             host: host.clone(),
             rpc,
             is_fetching: coordinator.members().iter().map(|_| AtomicBool::new(false)).collect(),
+            is_downloading: Arc::default(),
             coordinator,
             routes: routes.clone(),
             relay,
@@ -517,16 +524,19 @@ impl Watermarks {
     /// A large catalog takes longer than the timeout of a round. So a member is asked for it once at a time, by a call
     /// that outlives the round if need be, and meanwhile only for its watermark.
     fn ask(&self, member: usize, mut request: ReadWatermark) -> impl Future<Output = Option<Watermark>> + use<> {
-        let fetches = request.catalog != NO_CATALOG && !self.is_fetching[member].swap(true, SeqCst);
+        let is_wanted = request.catalog != NO_CATALOG && !self.is_downloading.load(SeqCst);
+        let fetches = is_wanted && !self.is_fetching[member].swap(true, SeqCst);
         let known = fetches.then(|| self.heard.lock().catalog.clone());
         request.catalog = known.as_ref().map_or(NO_CATALOG, |known| known.version);
         request.may_omit = Since(fetches);
+        request.may_withhold = Since(fetches && self.coordinator.roster().cluster_version >= ClusterVersion::V10);
         let call = self.rpc.call(&self.coordinator.members()[member], &request).map(|reply| reply.ok().flatten());
         let Some(known) = known else { return call.left_future() };
         let (answer, answered) = oneshot::channel();
         let (heard, coordinator, is_fetching) =
             (self.heard.clone(), self.coordinator.clone(), self.is_fetching.clone());
         let (rpc, max_wait) = (self.rpc.clone(), self.routes.hedge_delay());
+        let download = self.download(request);
         let fetch = async move {
             let mut call = call;
             let mut reply = match timeout(max_wait, &mut call).await {
@@ -540,6 +550,9 @@ impl Watermarks {
             if let Some(watermark) = &mut reply {
                 watermark.catalog.iter_mut().for_each(|it| Arc::make_mut(it).complete(&watermark.omitted.0, &known));
                 Heard::learn_catalog(&heard, &coordinator, watermark);
+                if watermark.withholds_catalog.0 {
+                    download();
+                }
             }
             is_fetching[member].store(false, SeqCst);
             let _ = answer.send(reply);
@@ -560,6 +573,7 @@ impl Watermarks {
             catalog,
             notice,
             may_omit: Since(false),
+            may_withhold: Since(false),
             expired: Since::default(),
         }
     }

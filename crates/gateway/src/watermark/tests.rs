@@ -23,6 +23,7 @@ fn answer(sealed: Epoch) -> Watermark {
         groupings: vec![GroupingLayout { groups: Grouping { first: 0, count: 1 }, origin, replicas: replicas() }],
     });
     Watermark {
+        withholds_catalog: Default::default(),
         epoch: WATERMARK,
         sealed,
         time: LogTime::default(),

@@ -195,7 +195,14 @@ impl Keeper<'_> {
             let from_peers_if_overdue = async {
                 self.context.is_sealed(first).await;
                 loop {
+                    let before = self.context.coordinator.progress_of_mappings();
                     sleep(UPSTREAM_TIMEOUT).await;
+                    // A peer's record would bring the same mappings once more, and again for each of the node's partitions.
+                    if matches!(self.set, ReplicaSet::Partition(_))
+                        && self.context.coordinator.progress_of_mappings() > before
+                    {
+                        continue;
+                    }
                     if let Some(records) = self.fetch_from_peers(first).await? {
                         return Ok(records);
                     }
