@@ -70,7 +70,7 @@ struct Pause {
 pub enum Unanswered {
     /// It is certain that no attempt will be sealed.
     NeverSealed,
-    /// The same, for a [second try](crate::Batch::second_try), which would be taken after this time.
+    /// The same, for a [second try](crate::Batch::second_try) or a bulk beyond its ration, which would be taken after this time.
     PutOff(Duration),
     /// An attempt may have been sealed, or may yet be.
     Unknown,

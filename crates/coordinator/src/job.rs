@@ -95,7 +95,7 @@ pub enum JobEffect {
     CopyToNew(IndexId, IndexId),
     /// Finish a restore's fills, and have its templates and scripts replace their namesakes.
     Reveal(FillChange, Arc<GlobalState>),
-    /// Has each batch for the source of a live reindex wait so long, for a while.
+    /// Has each batch for the source of a live reindex wait so long, for a while. Beyond a second, bulks are rationed instead.
     SlowWrites(IndexId, Duration),
 }
 

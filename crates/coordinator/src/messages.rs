@@ -91,7 +91,8 @@ pub(crate) enum Answer {
     NotTaken,
     /// This attempt may be in the log.
     Unknown,
-    /// This attempt is certainly not in the log, and none will be taken for so long. Only a second try is told so.
+    /// This attempt is certainly not in the log, and none will be taken for so long. Only a second try is told so, and from
+    /// cluster version 10 the bulks that a live reindex cannot keep up with.
     PutOff(Duration),
     /// The order was for an earlier roster than this, and had no effect.
     Outdated(Arc<Roster>),

@@ -47,6 +47,8 @@ pub(crate) struct Sealer {
     accounts: Mutex<Accounts>,
     precedence: Mutex<Precedence>,
     contests: Mutex<Contests>,
+    holds: Mutex<Holds>,
+    ledger: Arc<Ledger>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
@@ -73,6 +75,8 @@ impl Sealer {
             accounts: Default::default(),
             precedence: Default::default(),
             contests: Default::default(),
+            holds: Default::default(),
+            ledger: ledger.clone(),
             transit: Default::default(),
             next_seal: Default::default(),
             is_hasty: Default::default(),
@@ -86,12 +90,27 @@ impl Sealer {
         if let Some(wait) = self.accounts.lock().debt(&proposal, self.host.now()) {
             return Answer::PutOff(wait);
         }
+        if let Some(wait) = self.ration(&proposal) {
+            return Answer::PutOff(wait);
+        }
         let (answer, answered) = oneshot::channel();
         let price = Price::of(&proposal);
         self.accounts.lock().note_arrival(&proposal, price, sender, self.host.now());
         self.queue.lock().push_back(Waiting { proposal, price, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
+    }
+
+    /// See [`Holds::put_off`]. A gateway of the last release would not know what to do with the answer.
+    fn ration(&self, proposal: &Proposal) -> Option<Duration> {
+        if !self.holds.lock().is_slowing() {
+            return None;
+        }
+        let (catalog, version) = {
+            let state = self.ledger.state.lock();
+            (state.catalog.clone(), state.roster.cluster_version)
+        };
+        (version >= ClusterVersion::V10).then(|| self.holds.lock().put_off(proposal, &catalog, self.host.now()))?
     }
 
     /// Has the next epoch close the pins whose deadline is before this time.
@@ -116,7 +135,6 @@ impl Sealer {
         let mut horizon = Horizon::default();
         let mut load = Load::default();
         let mut regulars = Regulars::default();
-        let mut holds = Holds::default();
         let mut last_seal = self.host.now();
         let mut expiry = LogTime::default();
         loop {
@@ -155,7 +173,7 @@ impl Sealer {
                 let mut queue = self.queue.lock();
                 let is_fenced = |it: &Proposal| {
                     must_give_way(it)
-                        || holds.holds_back(it, &catalog, now)
+                        || self.holds.lock().holds_back(it, &catalog, now)
                         || self.contests.lock().holds_back(it, now)
                         || self.accounts.lock().debt(it, now).is_some()
                 };
@@ -178,8 +196,8 @@ impl Sealer {
             let in_force = ledger.state.lock().roster.cluster_version;
             let fitted = waiting.into_iter().map(|it| (super::version_gate::fit(it.proposal, in_force), it.answer));
             let (proposals, answers): (Vec<_>, Vec<_>) = fitted.unzip();
-            holds.observe(&proposals, now);
-            let is_holding = !holds.is_empty();
+            self.holds.lock().observe(&proposals, now);
+            let is_holding = !self.holds.lock().is_empty();
             load.observe(elapsed, &proposals);
             regulars.observe_epoch(&proposals);
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));

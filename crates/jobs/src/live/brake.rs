@@ -7,8 +7,9 @@ const GRACE: Duration = Duration::from_secs(20);
 /// The changes of a longer step could not be copied while writes are held for the switch.
 pub const LONGEST_STEP: Duration = Duration::from_secs(1);
 const LEAST_DELAY: Duration = Duration::from_millis(50);
-/// The leader allows no more.
-const MOST_DELAY: Duration = Duration::from_secs(1);
+/// The leader delays no write for longer. A job that asks for more has bulks rationed, the more strictly the more that is.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MOST_DELAY: Duration = Duration::from_secs(16);
 
 #[derive(Default)]
 pub struct Brake {
@@ -24,9 +25,11 @@ impl Brake {
         self.swamped_for =
             if is_swamped { (self.swamped_for + took).min(2 * GRACE) } else { self.swamped_for.saturating_sub(took) };
         if is_swamped && self.swamped_for > GRACE {
-            self.delay = (2 * former).clamp(LEAST_DELAY, MOST_DELAY);
+            // Rationing has bulks refused, so it begins later and tightens slowly.
+            let rationed = if self.swamped_for == 2 * GRACE { former * 3 / 2 } else { former };
+            self.delay = (2 * former).clamp(LEAST_DELAY, LONGEST_WAIT).max(rationed).min(MOST_DELAY);
         } else if may_ease {
-            self.delay = former.saturating_sub(LEAST_DELAY);
+            self.delay = former.saturating_sub(if former > LONGEST_WAIT { former / 16 } else { LEAST_DELAY });
         }
         self.to_ask_for(former)
     }
@@ -34,7 +37,11 @@ impl Brake {
     /// The same for a step that found no room for its writes. Unless its source is busy, other indexes have taken that.
     pub fn after_stall(&mut self, is_busy: bool) -> Option<Duration> {
         let former = self.delay;
-        *self = if is_busy { Brake { swamped_for: 2 * GRACE, delay: MOST_DELAY } } else { Brake::default() };
+        *self = if is_busy {
+            Brake { swamped_for: 2 * GRACE, delay: (2 * former).clamp(LONGEST_WAIT, MOST_DELAY) }
+        } else {
+            Brake::default()
+        };
         self.to_ask_for(former)
     }
 

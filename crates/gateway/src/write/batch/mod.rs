@@ -49,7 +49,7 @@ enum Unsealed {
     Mixed,
     /// What would be made of its one request does not fit on the disks.
     DisksFull(Lack),
-    /// Its one request is a second try, which has to wait so long for what earlier ones have cost.
+    /// Its one request has to wait so long: a second try for what earlier ones have cost, or a bulk for a live reindex.
     PutOff(Duration),
 }
 
@@ -129,17 +129,27 @@ impl BatchTask {
                           send this with a [timeout] of a minute while nobody else writes"
                     .into()
             }
+            Try::First | Try::FirstAgain => {
+                "a reindex with a switch cannot keep up with the bulks to this index".into()
+            }
             _ => format!("this write is costly, and other writes have their turn for {} s more", wait.as_secs() + 1),
         });
         // A little may be left of the same lull, by the leader's clock or after a write that was still on its way.
         let has_missed_its_lull = has_waited && request.which_try == Try::Last && wait.as_secs() > 0;
+        // A bulk would be staged again each time, and would still be delayed once it was let in.
+        let may_wait = !request.which_try.is_first() && ends + wait < deadline && !has_missed_its_lull;
         match gateway.refuse_unless_applied(refusal, request.keyed.as_ref(), deadline).await {
-            Stop::Refused(_) if ends + wait < deadline && !has_missed_its_lull => {
+            Stop::Refused(_) if may_wait => {
                 sleep_until(ends).await;
                 self.requests.push(request);
                 Some(self)
             }
             stop => {
+                // Its client may well send it again at once.
+                if request.which_try.is_first() && matches!(stop, Stop::Refused(_)) {
+                    sleep_until(ends.min(Instant::now() + deadline.saturating_duration_since(Instant::now()) / 2))
+                        .await;
+                }
                 let _ = request.reply.send(gateway.conclude(stop, request.writes, deadline).await);
                 None
             }
@@ -225,7 +235,11 @@ impl BatchTask {
                 }
                 Err(Unanswered::PutOff(wait)) => {
                     self.unstage(&sliced);
-                    return Err(Unsealed::PutOff(wait));
+                    if self.requests.len() == 1 {
+                        return Err(Unsealed::PutOff(wait));
+                    }
+                    self.reopen_claims();
+                    return Err(Unsealed::Mixed);
                 }
                 Err(Unanswered::Unknown) => {
                     self.call_off(&sliced);
