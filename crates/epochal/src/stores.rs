@@ -1,9 +1,10 @@
 //! Where a gateway may keep snapshots. A request can choose only among these.
 
 use anyhow::{Context, Result, anyhow};
-use epochal_snapshots::Settings;
+use epochal_snapshots::{S3Client, Settings};
 use serde::{Deserialize, Serialize};
-use std::path::{PathBuf, absolute};
+use std::path::{Path, PathBuf, absolute};
+use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -35,18 +36,24 @@ impl Stores {
     pub fn load(&self) -> Result<Settings> {
         let Stores { folders, s3_clients } = self.absolute()?;
         let Some(path) = s3_clients else { return Ok(Settings { folders, ..Settings::default() }) };
-        let read = || {
-            let text = std::fs::read_to_string(&path)?;
-            // The parser's own complaint would quote the line, which may hold a key.
-            let clients = toml::from_str(&text).map_err(|error: toml::de::Error| {
-                let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
-                anyhow!(
-                    "line {line}: each [client] has an endpoint, an access_key and a secret_key; see docs/snapshots.md"
-                )
-            })?;
-            let settings = Settings { folders, clients, ..Settings::default() };
-            settings.check().map_err(anyhow::Error::msg).map(|()| settings)
+        let clients = read_clients(&path)?;
+        let reload = move || {
+            read_clients(&path).inspect_err(|error| tracing::warn!("the last keys stay in use: {error:#}")).ok()
         };
-        read().with_context(|| format!("reading {}", path.display()))
+        Ok(Settings { folders, clients, reload: Some(Arc::new(reload)), ..Settings::default() })
     }
+}
+
+fn read_clients(path: &Path) -> Result<BTreeMap<String, S3Client>> {
+    let read = || {
+        let text = std::fs::read_to_string(path)?;
+        // The parser's own complaint would quote the line, which may hold a key.
+        let clients = toml::from_str(&text).map_err(|error: toml::de::Error| {
+            let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count()) + 1;
+            anyhow!("line {line}: each [client] has an endpoint, an access_key and a secret_key; see docs/snapshots.md")
+        })?;
+        let settings = Settings { clients, ..Settings::default() };
+        settings.check().map_err(anyhow::Error::msg).map(|()| settings.clients)
+    };
+    read().with_context(|| format!("reading {}", path.display()))
 }

@@ -32,6 +32,11 @@ impl Gateway {
         timeout_at(deadline(timeout), ask).await.map_err(|_| no_majority())?
     }
 
+    /// By this gateway's roster, which may be behind.
+    pub fn known_cluster_version(&self) -> ClusterVersion {
+        self.0.coordinator.roster().cluster_version
+    }
+
     /// Keeps a repository's definition, or without one forgets it.
     pub async fn set_repository(
         &self,

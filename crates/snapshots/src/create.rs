@@ -141,7 +141,7 @@ impl Job for Create {
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
         let gateway = step.gateway().clone();
         let repository = Repository::find(&step.request(), &self.repository).await?.writable()?;
-        let store = repository.open(&self.settings, &gateway).await?;
+        let store = repository.open_for_task(&self.settings, &gateway).await?;
         if self.is_name_taken(&store).await? {
             return Err(self.name_is_taken());
         }
@@ -210,7 +210,7 @@ impl Job for Create {
         let (store, begun) = match self.opened.take() {
             Some((store, begun)) if store.has(&path).await? => (store, begun),
             _ => {
-                let store = progress.repository.open(&self.settings, step.gateway()).await?;
+                let store = progress.repository.reopen(&self.settings, step.gateway()).await?;
                 let Some(begun) = store.root(&path).await? else {
                     return self.find_manifest(&store, progress).await.map(Some);
                 };

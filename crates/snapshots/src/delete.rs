@@ -80,7 +80,7 @@ impl Job for Delete {
     }
 
     async fn advance(&mut self, step: &mut Step, doomed: &mut Doomed) -> Result<Option<Stage<Doomed>>> {
-        let store = doomed.repository.open(&self.settings, step.gateway()).await?;
+        let store = doomed.repository.reopen(&self.settings, step.gateway()).await?;
         for (name, uuid) in &doomed.snapshots {
             store.delete_snapshot(name, uuid.as_deref()).await?;
         }

@@ -21,6 +21,7 @@ mod history;
 mod inventory;
 mod mappings;
 mod moved;
+mod renewed_keys;
 mod repository;
 mod restore;
 mod retention;

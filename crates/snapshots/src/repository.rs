@@ -2,9 +2,11 @@
 
 use crate::Settings;
 use crate::format::FOLDERS;
+use crate::settings::{BRIEF_RETRIES, LONG_RETRIES};
 use crate::store::{MARK, Store, fault};
 use epochal_api::path::segments;
 use epochal_api::request::Request;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;
@@ -108,8 +110,22 @@ impl Repository {
 
     /// Reaches a repository that has been set up.
     pub async fn open(&self, settings: &Arc<Settings>, gateway: &Gateway) -> Result<Store> {
-        let store = self.connect(settings, gateway, false).await.map_err(|reason| fault(&self.name, reason))?;
-        store.identify(self.identity).await
+        self.connect(settings, gateway, false).await.map_err(|it| fault(&self.name, it))?.identify(self.identity).await
+    }
+
+    /// The same for a task that begins. A store that is down fails it soon, but one that goes down later is waited for.
+    pub async fn open_for_task(&self, settings: &Arc<Settings>, gateway: &Gateway) -> Result<Store> {
+        let identity = self.open(settings, gateway).await?.identity;
+        let store = self.connect_with(settings, gateway, false, LONG_RETRIES).await;
+        let mut store = store.map_err(|reason| fault(&self.name, reason))?;
+        store.identity = identity;
+        Ok(store)
+    }
+
+    /// The same for a task that is under way, which outlasts a longer failure of the store.
+    pub async fn reopen(&self, settings: &Arc<Settings>, gateway: &Gateway) -> Result<Store> {
+        let store = self.connect_with(settings, gateway, false, LONG_RETRIES).await;
+        store.map_err(|reason| fault(&self.name, reason))?.identify(self.identity).await
     }
 
     pub async fn connect(
@@ -118,21 +134,42 @@ impl Repository {
         gateway: &Gateway,
         may_create: bool,
     ) -> std::result::Result<Store, String> {
-        let (settings, place, is_read_only) = (settings.clone(), self.place.clone(), self.is_read_only);
-        let connect = move || match place {
+        self.connect_with(settings, gateway, may_create, BRIEF_RETRIES).await
+    }
+
+    async fn connect_with(
+        &self,
+        settings: &Arc<Settings>,
+        gateway: &Gateway,
+        may_create: bool,
+        retries: Duration,
+    ) -> std::result::Result<Store, String> {
+        let (settings, host) = (settings.clone(), gateway.host());
+        match self.place.clone() {
             Place::Folder(location) => {
-                let (files, path) = settings.folder(&location, may_create)?;
-                if !is_read_only && path.join(MARK).exists() {
-                    FOLDERS.iter().for_each(|folder| epochal_platform::close_to_others(&path.join(folder)));
-                }
-                Ok::<_, String>((files, Some(path)))
+                let is_read_only = self.is_read_only;
+                let connect = move || {
+                    let (files, path) = settings.folder(&location, may_create)?;
+                    if !is_read_only && path.join(MARK).exists() {
+                        FOLDERS.iter().for_each(|folder| epochal_platform::close_to_others(&path.join(folder)));
+                    }
+                    Ok::<_, String>((files, path))
+                };
+                let (files, folder) = host.blocking(connect).await?;
+                Ok(Store::new(&self.name, files, Some(folder), host))
             }
             Place::Bucket { client, bucket, base_path } => {
-                Ok((Arc::new(PrefixStore::new(settings.bucket(&client, &bucket)?, base_path)) as _, None))
+                let bucket = host.blocking(move || settings.bucket(&client, &bucket, retries)).await?;
+                let under = |path| Store::new(&self.name, Arc::new(PrefixStore::new(bucket.clone(), path)), None, host);
+                // Up to cluster version 9, a new repository has its path percent-encoded in its keys.
+                let encoded = Path::from(base_path.as_str());
+                let given = Path::parse(&base_path).map_err(|error| error.to_string())?;
+                let is_encoded = encoded != given
+                    && (under(encoded.clone()).is_set_up().await.map_err(|failure| failure.reason)?
+                        || may_create && gateway.known_cluster_version() < ClusterVersion::V10);
+                Ok(under(if is_encoded { encoded } else { given }))
             }
-        };
-        let (files, folder) = gateway.host().blocking(connect).await?;
-        Ok(Store::new(&self.name, files, folder, gateway.host()))
+        }
     }
 }
 

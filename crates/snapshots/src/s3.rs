@@ -2,10 +2,11 @@
 //!
 //! That library goes by the status alone. It takes any 409 for a file that exists, any 404 for one that does not, any 200
 //! for a success, and any XML for the last page of a listing. Here each such failure becomes a 503, which it tries again.
+//! It also takes some calls for unsafe to repeat after a broken connection. All of ours are safe: a write that finds itself is read back.
 
 use async_trait::async_trait;
 use hyper::{Method, StatusCode};
-use object_store::client::{HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 use serde::Deserialize;
 
 /// Goes between `object_store` and what carries its requests, which in the simulator is no network.
@@ -25,13 +26,17 @@ impl<S: HttpService> HttpService for CheckedClient<S> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let method = request.method().clone();
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-        let (mut head, body) = self.0.call(request).await?.into_parts();
-        let body = body.bytes().await?;
+        let (mut head, body) = self.0.call(request).await.map_err(as_repeatable)?.into_parts();
+        let body = body.bytes().await.map_err(as_repeatable)?;
         if is_hidden_failure(&method, is_listing, head.status.as_u16(), &body) {
             head.status = StatusCode::SERVICE_UNAVAILABLE;
         }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+fn as_repeatable(error: HttpError) -> HttpError {
+    HttpError::new(HttpErrorKind::Request, error)
 }
 
 fn is_hidden_failure(method: &Method, is_listing: bool, status: u16, body: &[u8]) -> bool {

@@ -1,12 +1,11 @@
 //! Where a gateway may keep snapshots. Endpoints, keys and folders come from here alone, never from a request, the
 //! catalog or the environment.
 
+use crate::renewed_keys::RenewedKeys;
 use epochal_model::Epoch;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
-use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider, local::LocalFileSystem,
-};
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig, local::LocalFileSystem};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
@@ -16,8 +15,10 @@ use std::time::Duration;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For how long a store may say nothing.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// A call that has failed is made again for so long.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A call that has failed is made again for so long, if a client is waiting to hear whether the store works.
+pub const BRIEF_RETRIES: Duration = Duration::from_secs(20);
+/// Likewise if a task would have to give up all that it has done.
+pub const LONG_RETRIES: Duration = Duration::from_secs(90);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// A gateway's settings for snapshots.
@@ -27,11 +28,16 @@ pub struct Settings {
     pub folders: Vec<PathBuf>,
     /// By the names that repositories give as their `client`.
     pub clients: BTreeMap<String, S3Client>,
+    /// Reads those again, so that their keys can be renewed.
+    pub reload: Option<Reload>,
     /// Buckets that take no client, such as the simulator's, by their names.
     pub open_buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
     /// The first fresh epoch that the gateway has seen. [`Snapshots::start`](crate::Snapshots::start) has it set.
     pub first_epoch: OnceLock<Epoch>,
 }
+
+/// Gives the clients as they are now, or nothing if they cannot be read. It blocks.
+pub type Reload = Arc<dyn Fn() -> Option<BTreeMap<String, S3Client>> + Send + Sync>;
 
 /// An S3-compatible store, and the keys to it.
 #[derive(Deserialize)]
@@ -44,6 +50,8 @@ pub struct S3Client {
     session_token: Option<String>,
     #[serde(skip)]
     http: OnceLock<Connector>,
+    #[serde(skip)]
+    keys: OnceLock<Arc<RenewedKeys>>,
 }
 
 #[derive(Clone, Debug)]
@@ -93,17 +101,21 @@ impl Settings {
     }
 
     /// This makes no call.
-    pub(crate) fn bucket(&self, client: &str, bucket: &str) -> Result<Arc<dyn ObjectStore>, String> {
+    pub(crate) fn bucket(&self, client: &str, bucket: &str, retries: Duration) -> Result<Arc<dyn ObjectStore>, String> {
         if let Some(open) = self.open_buckets.get(bucket) {
             return Ok(open.clone());
         }
         let unknown =
             || format!("this gateway has no keys for the client [{client}]; name it in the file of --s3-clients");
-        self.clients
-            .get(client)
-            .ok_or_else(unknown)?
-            .open(bucket)
-            .map_err(|fault| format!("the client [{client}] {fault}"))
+        let known = self.clients.get(client).ok_or_else(unknown)?;
+        let keys = known.keys.get_or_init(|| {
+            let (reload, name, endpoint) = (self.reload.clone(), client.to_owned(), known.endpoint.clone());
+            // Keys for another endpoint must not be sent to this one.
+            let renew =
+                move || reload.as_ref()?()?.get(&name).filter(|it| it.endpoint == endpoint).map(S3Client::credential);
+            Arc::new(RenewedKeys::new(known.credential(), renew))
+        });
+        known.open(bucket, keys.clone(), retries).map_err(|fault| format!("the client [{client}] {fault}"))
     }
 }
 
@@ -123,19 +135,27 @@ impl S3Client {
         }
     }
 
-    fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, String> {
-        self.check()?;
+    fn credential(&self) -> AwsCredential {
         let (key_id, secret_key) = (self.access_key.clone(), self.secret_key.clone());
-        let keys = AwsCredential { key_id, secret_key, token: self.session_token.clone() };
+        AwsCredential { key_id, secret_key, token: self.session_token.clone() }
+    }
+
+    fn open(
+        &self,
+        bucket: &str,
+        keys: Arc<RenewedKeys>,
+        retry_timeout: Duration,
+    ) -> Result<Arc<dyn ObjectStore>, String> {
+        self.check()?;
         let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..Default::default() };
         // With a provider of its own, the library looks nowhere else for credentials.
         let builder = AmazonS3Builder::new()
-            .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
+            .with_credentials(keys)
             .with_http_connector(self.connector().map_err(|error| format!("cannot be set up: {error:?}"))?)
             .with_endpoint(&self.endpoint)
             .with_region(self.region.as_deref().unwrap_or("us-east-1"))
             .with_bucket_name(bucket)
-            .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIMEOUT });
+            .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
         Ok(Arc::new(builder.build().map_err(|error| format!("cannot be set up: {error}"))?))
     }
 

@@ -200,6 +200,11 @@ impl Store {
         self.check_identity().await.map(|()| all)
     }
 
+    /// Whether it is a repository.
+    pub async fn is_set_up(&self) -> Result<bool> {
+        Ok(self.download(MARK).await?.is_some())
+    }
+
     /// Makes it a repository unless it is one.
     pub async fn set_up(&self) -> Result<()> {
         self.upload(MARK, seal(&Mark { identity: self.host.random() | 1 }), PutMode::Create).await.map(drop)

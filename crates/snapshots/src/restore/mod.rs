@@ -155,7 +155,7 @@ impl Job for Restore {
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
         let repository = Repository::find(&step.request(), &self.repository).await?;
-        let store = repository.open(&self.settings, step.gateway()).await?;
+        let store = repository.open_for_task(&self.settings, step.gateway()).await?;
         let cluster = step.gateway().cluster().ok_or_else(Failure::panic)?;
         let origin = moment::find(&store, cluster, self.snapshot.as_deref(), self.moment).await?;
         let job = step.gateway().host().random();
@@ -220,7 +220,7 @@ impl Job for Restore {
             return Ok(Some(self.failed(*status, &format!("{reason}; no index was restored"))));
         }
         if self.plan.as_ref().is_none_or(|plan| plan.job != progress.job) {
-            let store = progress.repository.open(&self.settings, step.gateway()).await?;
+            let store = progress.repository.reopen(&self.settings, step.gateway()).await?;
             let plan = self.plan(store, &progress.origin, progress.job).await?;
             check_names(step, &plan, &progress.made).await?;
             self.plan = Some(plan);
