@@ -1,8 +1,9 @@
 //! How long a peer takes to answer. An envelope is answered as it arrives, so this is the link's time and not a disk's.
 
 use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
 
-use epochal_platform::rpc::Call;
+use epochal_platform::rpc::{Call, Error};
 use futures::FutureExt;
 
 use crate::wire::Envelope;
@@ -15,6 +16,8 @@ pub struct Lag {
     /// When the first was sent of those that have failed since the last answer.
     failing_since: Option<u64>,
     last_round_trip: u64,
+    /// Whether no connection could be made, since the last answer.
+    pub is_gone: bool,
 }
 
 impl Lag {
@@ -24,16 +27,24 @@ impl Lag {
         }
     }
 
-    pub fn collect_answers(&mut self, now: u64) {
-        while let Some((sent, call)) = self.calls.front_mut()
-            && let Some(answer) = call.now_or_never()
-        {
-            match answer {
-                Ok(()) => (self.failing_since, self.last_round_trip) = (None, now - *sent),
-                Err(_) => self.failing_since = self.failing_since.or(Some(*sent)),
-            }
+    /// Collects the answers that have come. It is ready only with a failure that is news.
+    pub fn poll_failure(&mut self, now: u64, context: &mut Context<'_>) -> Poll<()> {
+        while let Some((sent, call)) = self.calls.front_mut() {
+            let (answer, sent) = (ready!(call.poll_unpin(context)), *sent);
             self.calls.pop_front();
+            let before = (self.failing_since, self.is_gone);
+            match answer {
+                Ok(()) => (self.failing_since, self.is_gone, self.last_round_trip) = (None, false, now - sent),
+                Err(error) => {
+                    self.failing_since = self.failing_since.or(Some(sent));
+                    self.is_gone |= matches!(error, Error::NotSent(_));
+                    if before != (self.failing_since, self.is_gone) {
+                        return Poll::Ready(());
+                    }
+                }
+            }
         }
+        Poll::Pending
     }
 
     pub fn ticks(&self, now: u64) -> u64 {

@@ -145,7 +145,7 @@ impl<S: StateMachine> Consensus<S> {
         self.is_disk_stalled.load(Relaxed)
     }
 
-    /// Has this replica stop leading, if it does. It is then last in line for the election.
+    /// Has this replica stop leading, if it does. It names a successor, and is last in line if that one is not elected.
     pub fn step_down(&self) {
         self.must_step_down.store(true, Relaxed);
     }

@@ -8,6 +8,9 @@
 //! But a machine that was replaced under its own address may only be cut off, and hear the new ticket later. So an envelope
 //! must also have the latest [tenures](crate::tenure).
 
+use std::future::poll_fn;
+use std::task::Poll;
+
 use epochal_compat::{ClusterVersion, Since};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -95,15 +98,20 @@ impl<'a> Links<'a> {
         let agrees = self.context.holders() == Holders { known: told, own: Some(self.tenure) };
         if agrees {
             self.heard_at[from] = Some(self.ticks);
-            self.hearsay[self.context.third(from)] = envelope.third.0;
-            self.said_outdone[self.context.third(from)] = envelope.is_third_outdone.0;
+            let third = self.context.third(from);
+            // Followers seldom call each other, so this one may have yet to find out.
+            if std::mem::replace(&mut self.hearsay[third], envelope.third.0) != Contact::Silent
+                && envelope.third.0 == Contact::Silent
+            {
+                self.post(third, Vec::new());
+            }
+            self.said_outdone[third] = envelope.is_third_outdone.0;
         }
         agrees
     }
 
     /// Now and then exchanges tickets, so that two followers have each other's by the time that they need an election.
     pub fn tick(&mut self) {
-        self.lags.iter_mut().for_each(|lag| lag.collect_answers(self.ticks));
         for peer in self.context.others() {
             let third = self.context.third(peer);
             let is_outdone = self.shares_verdicts() && self.is_outdone(third);
@@ -124,13 +132,18 @@ impl<'a> Links<'a> {
     pub fn share_contacts(&mut self, seating: Seating) {
         for peer in self.context.others() {
             let news = if seating.excluded() == Some(peer) { Contact::Heard } else { Contact::Silent };
-            self.told[peer] = if self.contact(peer) == news { news } else { Contact::Unsure };
+            let told = if self.contact(peer) == news { news } else { Contact::Unsure };
+            if std::mem::replace(&mut self.told[peer], told) != told && told == Contact::Silent {
+                self.post(self.context.third(peer), Vec::new());
+            }
         }
     }
 
     fn contact(&self, peer: usize) -> Contact {
         let silence = self.ticks - self.heard_at[peer].unwrap_or(0);
-        if self.heard_at[peer].is_some() && silence <= 2 * GREETING_TICKS {
+        if self.lags[peer].is_gone {
+            Contact::Silent
+        } else if self.heard_at[peer].is_some() && silence <= 2 * GREETING_TICKS {
             Contact::Heard
         } else if TICK.mul_f64(silence as f64) >= self.context.config.vacate_after {
             Contact::Silent
@@ -176,9 +189,25 @@ impl<'a> Links<'a> {
         }
     }
 
-    /// Waits for the transfer of a snapshot to end. `None` if there is none under way.
-    pub async fn transferred(&mut self) -> Option<(usize, SnapshotStatus)> {
-        self.transfers.next().await
+    /// Waits for the transfer of a snapshot to end, or for a peer to fail, which gives `None`.
+    pub async fn news(&mut self) -> Option<(usize, SnapshotStatus)> {
+        poll_fn(|context| {
+            for peer in self.context.others() {
+                if self.lags[peer].poll_failure(self.ticks, context).is_ready() {
+                    match self.lags[peer].is_gone {
+                        true => self.heard_at[peer] = None,
+                        // A connection has broken. The next call shows whether another can be made.
+                        false => self.post(peer, Vec::new()),
+                    }
+                    return Poll::Ready(None);
+                }
+            }
+            match self.transfers.poll_next_unpin(context) {
+                Poll::Ready(Some(ended)) => Poll::Ready(Some(ended)),
+                _ => Poll::Pending,
+            }
+        })
+        .await
     }
 
     fn post(&mut self, peer: usize, messages: Vec<Message>) {

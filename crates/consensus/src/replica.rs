@@ -9,6 +9,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_events::emit;
 use raft::eraftpb::{ConfState, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
@@ -46,6 +47,8 @@ pub struct Replica<'a, S: StateMachine> {
     last_leader: usize,
     /// As the log ends, and the index from which that holds.
     seating: (Seating, u64),
+    /// An entry that the two others must commit by themselves before they suspend a seat. With a disk that hangs, they could not give it back.
+    trial: Option<u64>,
     /// An operator has given up a peer whose consent the excluded seat would need in order to vote again.
     is_seating_overruled: bool,
     /// Where the log ended that it recovered, until as much of that as was committed has been applied.
@@ -106,6 +109,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             supported_at: 0,
             last_leader: 0,
             seating,
+            trial: None,
             is_seating_overruled,
             inherited,
         })
@@ -126,6 +130,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         let mut scrub = disk.scrub();
         while self.context.holders().own == Some(self.links.tenure) {
             self.act()?;
+            if self.reseat() {
+                continue;
+            }
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tick(),
@@ -137,7 +144,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
                     self.writes.push(Write::Mend(self.node.store().image.clone()));
                     scrub = disk.scrub();
                 }
-                Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
+                news = self.links.news() => if let Some((peer, status)) = news {
+                    self.node.report_snapshot(raft_id(peer), status);
+                },
                 1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
                     events.drain(..).try_for_each(|event| self.handle(event))?;
                 }
@@ -241,10 +250,11 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         if !self.is_leader() || self.context.is_alone() {
             self.supported_at = self.ticks;
         } else if must_step_down || self.ticks > self.supported_at + LEASE_TICKS as u64 {
+            if must_step_down {
+                self.name_successor();
+            }
             self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
         }
-
-        self.reseat();
 
         // An election is not late while it waits for our own disk.
         let mut held = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
@@ -256,8 +266,19 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         self.node.tick();
     }
 
-    /// On the leader, takes the next step to vacate a seat or to give it back.
-    fn reseat(&mut self) {
+    /// Has the follower with the most of the log campaign at once. This replica's vote is enough to elect it.
+    fn name_successor(&mut self) {
+        let is_fit =
+            |&peer: &usize| self.seating.0.excluded() != Some(peer) && self.links.contacts(peer)[0] == Contact::Heard;
+        let matched = |&peer: &usize| self.node.raft.prs().get(raft_id(peer)).map(|progress| progress.matched);
+        let successor = self.context.others().filter(is_fit).max_by_key(matched);
+        if let Some(peer) = successor.filter(|_| self.context.rpc.cluster_version() >= ClusterVersion::V10) {
+            self.node.raft.send_timeout_now(raft_id(peer));
+        }
+    }
+
+    /// On the leader, takes the next step to vacate a seat or to give it back. Tells whether it has.
+    fn reseat(&mut self) -> bool {
         let (seating, since) = self.seating;
         let contact = |peer| self.links.contacts(peer)[0];
         if self.context.absent().is_some_and(|peer| contact(peer) == Contact::Heard) {
@@ -268,16 +289,29 @@ impl<'a, S: StateMachine> Replica<'a, S> {
 
         let applied = self.applier.applied();
         if !self.is_leader() || applied.term != self.node.raft.term || applied.index < since {
-            return;
+            self.trial = self.trial.filter(|_| self.is_leader());
+            return false;
         }
         let next = match self.is_seating_overruled {
             true => Some(Seating::Full),
             false => self.context.others().find_map(|peer| seating.after(peer, self.links.contacts(peer))),
         };
+        let next = match next {
+            Some(Seating::Suspended(_)) if seating == Seating::Full => match self.trial {
+                Some(index) => next.filter(|_| applied.index >= index),
+                None => {
+                    let last = self.node.raft.raft_log.last_index();
+                    self.trial = Some(last.max(applied.index + 1));
+                    (last == applied.index).then_some(Seating::Full)
+                }
+            },
+            _ => {
+                self.trial = None;
+                next
+            }
+        };
         // The entry reaches the image, and so takes effect, before any further message is handled.
-        if let Some(next) = next {
-            let _ = self.node.propose(SEATING_MARK.into(), encode(&next).into());
-        }
+        next.is_some_and(|next| self.node.propose(SEATING_MARK.into(), encode(&next).into()).is_ok())
     }
 
     fn read_seating(&mut self) {

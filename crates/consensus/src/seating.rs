@@ -38,7 +38,7 @@ pub enum Contact {
     Unsure,
     /// It has just shown that it takes part.
     Heard,
-    /// It has not shown that for a long time.
+    /// It has not shown that for a long time, or cannot be connected to.
     Silent,
 }
 

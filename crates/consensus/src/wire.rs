@@ -115,7 +115,7 @@ impl Report {
 }
 
 /// The kinds of Raft message that cross the network. A [`Message`] names one by its place here.
-const KINDS: [MessageType; 9] = [
+const KINDS: [MessageType; 10] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
     MessageType::MsgHeartbeat,
@@ -125,6 +125,8 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgRequestVote,
     MessageType::MsgRequestVoteResponse,
     MessageType::MsgSnapshot,
+    // From cluster version 10.
+    MessageType::MsgTimeoutNow,
 ];
 
 /// The fields of the library's message that those kinds use.

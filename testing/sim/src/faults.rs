@@ -217,7 +217,7 @@ impl Nemesis<'_> {
         let outages = [Condition::Down, Condition::Frozen, Condition::Deaf(cluster.shape.except(&victims))];
         members.iter().for_each(|&node| self.backups.borrow_mut()[node].push(cluster.disk(node)));
         let away = cluster.impose(&victims, &[dice.pick(&outages).clone()]);
-        dice.pause(29_000..36_000).await;
+        dice.pause(dice.pick(&[2000..9000, 29_000..36_000]).clone()).await;
         for _ in 0..dice.within(1..4) {
             self.catch_clients_at_work().await;
             let first = *dice.pick(&members);

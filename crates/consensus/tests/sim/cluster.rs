@@ -185,6 +185,10 @@ impl Cluster {
         self.process(replica).consensus.seating()
     }
 
+    pub fn step_down(&self, replica: usize) {
+        self.process(replica).consensus.step_down();
+    }
+
     pub fn leads(&self, replica: usize) -> bool {
         self.standing(replica) == Some(Standing::Leading)
     }

@@ -159,3 +159,20 @@ fn trap_8_a_follower_that_cannot_hear_the_leader_does_not_depose_it() {
         cluster.converge().await;
     });
 }
+
+#[test]
+fn a_leader_that_steps_down_has_a_successor_without_waiting_for_an_election() {
+    check(3, async |cluster| {
+        cluster.reach_version_10();
+        for _ in 0..3 {
+            let leader = cluster.leader().await;
+            tokio::time::sleep(SECOND).await;
+            let under_way = cluster.propose(leader);
+            cluster.step_down(leader);
+            let took = cluster.until("another leads", || (0..3).any(|it| it != leader && cluster.leads(it))).await;
+            assert!(took < 100 * MILLISECOND, "{took:?}");
+            let _ = under_way.await;
+            cluster.commit(3).await;
+        }
+    });
+}

@@ -104,18 +104,22 @@ fn trap_1_empty_directories_never_found_a_cluster_by_themselves() {
 
 #[test]
 fn trap_1_starting_with_only_two_takes_an_override_and_a_disk() {
-    check(3, async |cluster| {
-        cluster.machines[2].kill();
-        cluster.start(0).await;
-        let waits = || cluster.standing(0) == Some(Standing::Recovering);
-        cluster.holds(5 * SECOND, "it waits for the third", waits).await;
-        cluster.start_without(0, 2).await;
-        cluster.commit(3).await;
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            // Once the third's seat is vacant, neither is needed.
+            let cluster = Cluster::found_vacating_after(world, 3, 30 * SECOND).await;
+            cluster.machines[2].freeze();
+            cluster.start(0).await;
+            let waits = || cluster.standing(0) == Some(Standing::Recovering);
+            cluster.holds(5 * SECOND, "it waits for the third", waits).await;
+            cluster.start_without(0, 2).await;
+            cluster.commit(3).await;
 
-        cluster.machines[0].wipe();
-        cluster.start_without(0, 2).await;
-        cluster.holds(5 * SECOND, "an empty one waits all the same", waits).await;
-    });
+            cluster.machines[0].wipe();
+            cluster.start_without(0, 2).await;
+            cluster.holds(5 * SECOND, "an empty one waits all the same", waits).await;
+        });
+    }
 }
 
 #[test]

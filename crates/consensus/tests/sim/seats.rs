@@ -111,7 +111,7 @@ fn a_vacant_seat_stands_in_for_a_survivor_only_on_an_operators_word() {
 
             cluster.start_without_for_good(if overrules_itself { absent } else { survivor }, lost).await;
             cluster.commit(3).await;
-            cluster.until("all seats vote", || cluster.seating(absent) == Seating::Full).await;
+            cluster.until("the lost seat is the vacant one", || cluster.seating(absent) == Seating::Vacant(lost)).await;
             cluster.machines[lost].wipe();
             cluster.start(lost).await;
             cluster.converge().await;
@@ -171,6 +171,7 @@ fn an_operators_word_ends_once_the_lost_seat_is_filled_again() {
         cluster.until("all seats vote", || cluster.leads(survivor)).await;
         cluster.start(lost).await;
         cluster.converge().await;
+        cluster.until("the seat is filled", || (0..3).all(|replica| cluster.seating(replica) == Seating::Full)).await;
 
         cluster.separate(absent, survivor);
         cluster.separate(absent, lost);
@@ -227,4 +228,22 @@ fn the_survivors_go_on_however_long_the_vacant_seat_was_up_between_their_starts(
             cluster.commit(3).await;
         });
     }
+}
+
+#[test]
+fn the_seat_of_a_replica_that_refuses_connections_is_vacated_at_once() {
+    check(3, async |cluster| {
+        let [leader, follower, dead] = cluster.line().await;
+        cluster.machines[dead].kill();
+        cluster.commit(1).await;
+        sleep(SECOND / 10).await;
+        assert_eq!(cluster.seating(leader), Seating::Vacant(dead));
+        cluster.machines[follower].power_cut();
+        cluster.start(follower).await;
+        sleep(3 * SECOND).await;
+        cluster.commit(3).await;
+        cluster.start(dead).await;
+        cluster.converge().await;
+        cluster.until("all seats vote", || cluster.seating(leader) == Seating::Full).await;
+    });
 }
