@@ -1,6 +1,6 @@
 //! The `epochal` command: runs a node, or a whole cluster of them on this machine.
 //!
-//! Only [`node`] and `found` link to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
+//! Only [`node`], `found` and `ready` link to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
 //! clients: they start processes and speak HTTP, as an operator would.
 
 mod backup;
@@ -18,6 +18,7 @@ mod migrate;
 mod node;
 mod nodes;
 mod prepare;
+mod ready;
 mod security;
 mod settings;
 mod status;
@@ -61,6 +62,8 @@ enum Command {
     Secrets(security::issue::Options),
     /// Show the watermark, the leader and every node's state
     Status(client::Target),
+    /// Exit with 0 if the node at an address has caught up and serves
+    Ready(ready::Options),
     /// Show, wait for or cancel the tasks of a cluster, such as a reindex
     #[command(subcommand)]
     Tasks(tasks::Command),
@@ -106,6 +109,7 @@ fn run(command: Command) -> Result<()> {
         Command::Serve(options) => node::run(options.settle()),
         Command::Node(options) => node::run(options.settle()?),
         Command::Found(options) => found::run(options),
+        Command::Ready(options) => ready::run(options),
         Command::Cluster(command) => cluster::run(command),
         Command::Nodes(command) => nodes::run(command),
         Command::Secrets(options) => security::issue::run(&options),

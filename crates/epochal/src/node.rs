@@ -1,12 +1,13 @@
 //! Turns this process into a node.
 //!
-//! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
-//! every restart exercises the one path that recovery has.
+//! SIGTERM has it finish its clients' requests and hand over the lead. Nothing is saved then: whatever a node has promised is synced,
+//! so every restart exercises the one path that recovery has.
 
 use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages, spare_a_small_node_huge_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_compat::{ClusterVersion, Supported};
+use epochal_http::Drain;
 use epochal_model::Pool;
 use epochal_node::Node;
 use epochal_platform::{Host, tls::Tls};
@@ -54,10 +55,23 @@ pub fn run(settled: Settled) -> Result<()> {
     let watched = pool.clone();
     let report = move |bytes| watched.get().map_or((), |pool| pool.observe(bytes));
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget, report))?;
-    let node = runtime.block_on(start(settled, budget, has_own_cores))?;
+    let drain = Drain::default();
+    let node = runtime.block_on(start(settled, budget, has_own_cores, drain.clone()))?;
     pool.get_or_init(|| node.pool().clone());
 
-    signals.forever().find(|&signal| signal != SIGXFSZ);
+    let waiting = signals.handle();
+    let mut signals = signals.forever().filter(|&signal| signal != SIGXFSZ);
+    if signals.next() == Some(SIGTERM) {
+        info!("draining");
+        let node = node.clone();
+        runtime.spawn(async move {
+            drain.run().await;
+            node.hand_over().await;
+            waiting.close();
+        });
+        // A second signal cuts that short.
+        signals.next();
+    }
     info!("stopping");
     node.prepare_to_exit();
     std::process::exit(0)
@@ -67,6 +81,7 @@ async fn start(
     Settled { config, dir, http, security, snapshots, .. }: Settled,
     budget: usize,
     has_own_cores: bool,
+    drain: Drain,
 ) -> Result<Arc<Node>> {
     let stores = snapshots.load()?;
     let protection = security.protect(&config.listen, http.as_deref(), &config.member.address)?;
@@ -85,7 +100,7 @@ async fn start(
     if let Some((listener, gateway)) = listener.zip(node.gateway()) {
         info!("listening on {}", security.url(&listener.local_addr()?.to_string()));
         gateway.publish_http_address(http_address(listener.local_addr()?, http.as_deref(), &member.address));
-        tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients, stores));
+        tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients, stores, drain));
     }
     Ok(node)
 }

@@ -3,6 +3,7 @@
 mod api;
 mod changes;
 mod cluster;
+mod draining;
 mod harness;
 mod hot_terms;
 mod operators;

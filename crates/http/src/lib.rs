@@ -12,6 +12,7 @@ mod browser;
 mod conditions;
 mod connections;
 mod dating;
+mod draining;
 mod escaping;
 mod fragments;
 mod keys;
@@ -19,6 +20,7 @@ mod server;
 mod write_timeout;
 
 pub use access::{Keys, Right};
+pub use draining::Drain;
 pub use epochal_platform::rpc::cluster_uuid;
 pub use server::{Access, Guard, serve};
 

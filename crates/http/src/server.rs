@@ -6,6 +6,7 @@ use crate::body::{Budget, Upload};
 use crate::browser;
 use crate::connections::{Connections, Visit};
 use crate::dating::{Dated, Dates, Listener};
+use crate::draining::{Drain, Hold};
 use crate::fragments::{FragmentWatch, Verdicts};
 use crate::keys::{self, AddedKey};
 use crate::{CLUSTER_HEADER, cluster_uuid};
@@ -68,6 +69,7 @@ struct Server {
     /// All that are not in `api`.
     more_endpoints: Observatory<Snapshots>,
     aside: Aside,
+    drain: Drain,
     /// One for each key, if there are several.
     holders: Vec<Holder>,
 }
@@ -89,19 +91,28 @@ fn is_read(method: &Method, work: Option<Work>) -> bool {
     work.map_or(method.is_safe(), |work| work == Work::Read)
 }
 
-/// Answers HTTP/1.1 clients for as long as it is polled.
+/// Answers HTTP/1.1 clients for as long as it is polled, or until it has been drained.
 pub fn serve(
     listener: TcpListener,
     gateway: Gateway,
     node_name: String,
     access: Access,
     stores: Settings,
+    drain: Drain,
 ) -> BoxFuture<'static, ()> {
     // An unboxed future is compiled in the crate that polls it. For the program, that is after all else has been built.
-    accept_clients(listener, gateway, node_name, access, stores).boxed()
+    accept_clients(listener, gateway, node_name, access, stores, drain).boxed()
 }
 
-async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access, stores: Settings) {
+async fn accept_clients(
+    listener: TcpListener,
+    gateway: Gateway,
+    node_name: String,
+    access: Access,
+    stores: Settings,
+    drain: Drain,
+) {
+    let mut hold = drain.hold();
     let mut listener = Listener::new(listener);
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count() + keys::SHARES,
@@ -118,17 +129,22 @@ async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: Stri
         budget,
         restore_budget: Budget::for_one_document(),
         aside: Aside::default(),
+        drain,
         holders,
     });
     loop {
-        let room = server.connections.room().await;
-        match listener.accept().await {
+        let (room, accepted) = tokio::select! {
+            biased;
+            () = hold.closed() => return,
+            next = async { (server.connections.room().await, listener.accept().await) } => next,
+        };
+        match accepted {
             Ok((stream, client, dates)) => {
                 // This fails only if the client has already gone, which the first read will show.
                 let _ = stream.set_nodelay(true).and_then(|()| crate::write_timeout::limit_unsent(&stream));
                 // Entered here and not in the task, so that a burst of strangers cannot outrun the lobby's bound.
                 let ticket = server.guard().map(|_| server.connections.enter_lobby(client.ip()));
-                tokio::spawn(server.clone().receive(stream, dates, ticket).map(|()| drop(room)));
+                tokio::spawn(server.clone().receive(stream, dates, ticket, server.drain.hold()).map(|()| drop(room)));
             }
             Err(error) => {
                 // Most likely out of file descriptors, which passes as other connections close.
@@ -165,23 +181,29 @@ impl Server {
         }
     }
 
-    async fn receive(self: Arc<Server>, mut stream: TcpStream, dates: Dates, ticket: Option<Ticket>) {
+    async fn receive(self: Arc<Server>, mut stream: TcpStream, dates: Dates, ticket: Option<Ticket>, hold: Hold) {
         let (was_jammed, may_withhold_body) = Default::default();
         let line = &Line { socket: stream.as_raw_fd(), was_jammed, may_withhold_body, dates: &dates };
         let stream = Dated::around(&mut stream, &dates);
         let Some((guard, ticket)) = self.guard().zip(ticket) else {
-            return self.converse(stream, line, &self.connections.visit_without_key()).await;
+            return self.converse(stream, line, &self.connections.visit_without_key(), hold).await;
         };
         let conversation = async {
             match guard.tls.accept_client(stream).await {
-                Ok(stream) => self.converse(stream, line, &self.connections.visit_with_ticket(&ticket)).await,
+                Ok(stream) => self.converse(stream, line, &self.connections.visit_with_ticket(&ticket), hold).await,
                 Err(error) => tracing::debug!(%error, "a client's handshake failed"),
             }
         };
         ticket.unless_turned_out(conversation).await;
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, line: &Line<'_>, visit: &Visit<'_>) {
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        line: &Line<'_>,
+        visit: &Visit<'_>,
+        mut hold: Hold,
+    ) {
         let verdicts = &Verdicts::default();
         let stream = FragmentWatch::around(stream, verdicts);
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
@@ -196,7 +218,16 @@ impl Server {
         }
         // A client that closes its side has gone: its request is dropped, and so sends no more steps.
         http.timer(TokioTimer::new()).header_read_timeout(visit.idle_limit()).half_close(false);
-        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let ended = tokio::select! {
+            biased;
+            ended = &mut connection => ended,
+            () = hold.closed() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = ended {
             tracing::debug!(%error, "a client's connection broke");
         }
     }
@@ -257,6 +288,7 @@ impl Server {
         opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
         // On a new connection, its next request will not be taken for an old one, nor for the body of this.
         if !visit.may_stay_open()
+            || self.drain.is_draining()
             || may_withhold_body.load(Relaxed)
             || dates.is_behind() && (has_key || dates.is_awaited())
         {
@@ -276,6 +308,9 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
+        if let Some(unready) = self.drain.intercept(head.uri.path()) {
+            return Ok(unready);
+        }
         let upload = Upload::new(body, work == Some(Work::Write));
         // The timeout covers the look-up of a key, but a stranger is told of no fault in its URL.
         let params = Params::parse(head.uri.query().unwrap_or_default()).and_then(|mut params| {

@@ -7,10 +7,12 @@
 
 mod founding;
 mod leftovers;
+mod probe;
 mod space;
 mod stamp;
 
 pub use founding::found;
+pub use probe::state_of;
 
 pub use leftovers::{Leftovers, check_directory};
 
@@ -200,6 +202,13 @@ impl Node {
     /// The memory that its gateway's requests and its replicas' steps share.
     pub fn pool(&self) -> &Arc<Pool> {
         &self.pool
+    }
+
+    /// Has another member lead the coordinator, if this one does.
+    pub async fn hand_over(&self) {
+        if let Some(coordinator) = &self.coordinator {
+            coordinator.hand_over().await;
+        }
     }
 
     /// Says that the process is about to end because it was asked to. Blocks.

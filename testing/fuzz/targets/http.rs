@@ -69,7 +69,7 @@ impl Server {
             let node = Node::start(&Host::real(dir.path()).unwrap(), config).await.unwrap();
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
-            tokio::spawn(epochal_http::serve(listener, node.gateway().unwrap(), "only".into(), Access::Named(Vec::new()), Default::default()));
+            tokio::spawn(epochal_http::serve(listener, node.gateway().unwrap(), "only".into(), Access::Named(Vec::new()), Default::default(), Default::default()));
             while !send(address, b"GET /_mapping").await.starts_with(b"HTTP/1.1 200") {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

@@ -1,10 +1,11 @@
-//! Has a leader that has just restarted, or got its seat back, make way, if the replicas cannot reach it.
+//! Has a leader make way: before its process stops, and if the replicas cannot reach it just after it has restarted or got its seat back.
 //!
-//! It [may not seal](Reached::may_seal) before they have reported, while a member that has its watermark could.
+//! In the latter case it [may not seal](Reached::may_seal) before they have reported, while a member that has its watermark could.
 
 use super::Coordinator;
 use super::ledger::Reached;
 use crate::messages::ReadWatermark;
+use epochal_consensus::Standing;
 use epochal_model::Epoch;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -13,8 +14,20 @@ use tokio::time::{sleep, timeout};
 /// A node that can reach a member has connected and reported within this.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(600);
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_HANDOVER: Duration = Duration::from_secs(1);
 
 impl Coordinator {
+    /// If this member leads, has another take over, and waits a moment for that.
+    pub async fn hand_over(&self) {
+        if self.leader() == Some(self.me) && self.members.len() > 1 {
+            self.consensus.step_down();
+            let mut standing = self.standing.clone();
+            if timeout(MAX_HANDOVER, standing.wait_for(|it| matches!(it, Standing::Following(Some(_))))).await.is_ok() {
+                tracing::info!("this member has handed the lead over");
+            }
+        }
+    }
+
     pub(super) async fn step_down_if_unreachable(self: Arc<Self>) {
         let progress = || *self.ledger.progress.borrow();
         // One whose log is short must go on leading, in order to say so.

@@ -167,7 +167,12 @@ impl Cluster {
 
     fn stop(&self, node: &Entry) -> Result<()> {
         let process = self.dir.process(&node.name);
-        process.signal(Signal::KILL);
+        // A frozen one would not act on the first signal.
+        process.signal(Signal::TERM);
+        process.signal(Signal::CONT);
+        if !wait_until(EXIT_TIMEOUT, || !process.is_running()) {
+            process.signal(Signal::KILL);
+        }
         ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "{} does not exit", node.name);
         Ok(())
     }

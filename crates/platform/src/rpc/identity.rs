@@ -128,7 +128,8 @@ impl Identity {
         let name = &met.name;
         if let Some(seat) = met.seat {
             let (theirs, ours) = (met.seats, self.own.seats);
-            if theirs != ours {
+            // A command that only asks a node how it is doing has no seeds.
+            if theirs != ours && ours > 0 {
                 return Err(format!("{name} was given {theirs} seeds and this node {ours}; give every node the same"));
             }
             // Beside a vacant seat no second seed can answer. A cluster that has our address in our place is evidence too.

@@ -52,8 +52,8 @@ spec:
         {{- toYaml . | nindent 8 }}
       {{- end }}
       {{- include "epochal.podSettings" $ | nindent 6 }}
-      # There is no orderly shutdown to wait for: whatever a node has promised is on its disk.
-      terminationGracePeriodSeconds: 5
+      # A node drains for at most 26 seconds.
+      terminationGracePeriodSeconds: 30
       containers:
         - name: epochal
           {{- include "epochal.containerSettings" $ | nindent 10 }}
@@ -62,6 +62,9 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            # These two are for `epochal ready`.
+            - {name: EPOCHAL_NODE, value: "$(POD).{{ include "epochal.domain" $ }}:9300"}
+            - {name: TMPDIR, value: /dev/shm}
             {{- if eq $name "seed" }}
             - name: EPOCHAL_ONCE
               valueFrom:
@@ -98,6 +101,13 @@ spec:
             {{- if $isGateway }}
             - {name: http, containerPort: 9200}
             {{- end }}
+          # A pod is not ready before it has caught up, however long that takes, so the disruption budget lets no other go meanwhile.
+          startupProbe:
+            exec:
+              command: [epochal, ready{{ if $.Values.security.secretName }}, --secrets=/secrets{{ end }}]
+            periodSeconds: 2
+            timeoutSeconds: 10
+            failureThreshold: 1000000
           # It asks nothing of other nodes, so a stalled cluster does not have all of its pods restarted.
           livenessProbe:
             {{- if $isGateway }}
@@ -105,7 +115,6 @@ spec:
             {{- else }}
             tcpSocket: {port: nodes}
             {{- end }}
-            initialDelaySeconds: 60
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
@@ -114,8 +123,6 @@ spec:
             {{- else }}
             tcpSocket: {port: nodes}
             {{- end }}
-            # Time to catch up after a brief absence, before the disruption budget lets another pod go.
-            initialDelaySeconds: 30
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2
