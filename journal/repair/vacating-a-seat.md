@@ -1,6 +1,6 @@
 # Vacating the seat of a silent member
 
-**Decided:** once both other members have missed one for 30 s, they suspend its seat and then vacate it, by two entries of the log. Either can then recover from the other alone.
+**Decided:** once both other members have missed one for 3 s, or cannot connect to it, they suspend its seat and then vacate it, by two entries of the log. Either can then recover from the other alone.
 
 **The problem.** With a zone down, one restart of another member [stopped everything](../bugs/c18-a-restart-while-a-zone-is-down.md) until that zone was back. That entry proves that nothing
 can be done after the restart. The proof needs the absent member to be able to form a majority, and the survivors can rule that out beforehand.
@@ -37,6 +37,24 @@ one can answer. So a survivor's introduction now gives the other survivor's addr
 Before, the zone that came back could stand in for a survivor that had died meanwhile, if its member had only been cut off. Now it needs both peers in order to vote. An empty disk at the dead
 member's address cures that by itself. A replacement at another address does not, since the log must first record the address. So `--without-seed` with `--lost-for-good` gives the vacant seat its vote back,
 unless the named peer is heard first. That override is outside the model. At first `--without-seed` did so alone, which [lost writes](../bugs/t-without-seed-left-a-false-vacancy.md).
+
+## From 30 s to 3
+
+A restart within 30 s of a zone's loss still stopped everything (`zone_down_restart.py`). That script restarts a member as soon as one write has got through, some 10 ms after the loss. So a failed call now wakes the member at once, the leader's word has the other
+follower try the third too, and each step is proposed when the last is committed, and not at the next tick.
+
+**What went wrong.** A member restarted beside one whose disk hung, and its seat was suspended within milliseconds. That entry could not be committed, so the seat could not be given back, and nothing was committed again
+(`a_replica_recovers_beside_one_whose_disk_hangs`). Taking back an uncommitted suspension would need a new model. Instead the two first commit one entry by themselves, which as a rule is the write that found the third gone.
+
+**The price,** as the simulated stories showed it. Of 55 stories of the log and 141 of whole clusters, five had relied on a seat that stays:
+
+| The story | What happens now |
+| --- | --- |
+| A member is cut off for 5 s, and its successor must at once stand in for another member | It cannot, as before after 30 s. The story now cuts for 2 s. |
+| A member is killed, the two others lose power, and two of the three come back with seeds that lead to a replaced machine | They must be restarted with the present seeds, as beside any vacant seat. The story is played both ways. |
+| Three in which an operator's word or an empty disk meets a dead third | They recover sooner than the stories expected. |
+
+A planned restart costs nothing more: the member needs both peers to come back anyway, and has its seat again two entries later, before it says that it serves.
 
 ## Checks
 

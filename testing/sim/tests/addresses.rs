@@ -402,7 +402,7 @@ fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_wi
         let (world, old) = (members.world.clone(), members.gateway(2));
         world.machine("new");
         cut(&world, &["c"], &["a", "b", "new"]);
-        sleep(5 * SECOND).await;
+        sleep(2 * SECOND).await;
         // Both peers answer the successor, but b1 gets no more of the log.
         cut(&world, &["a"], &["b"]);
         world.misdirect("a", "c", "new");
@@ -521,36 +521,44 @@ fn a_replacement_moves_with_its_disk_to_the_address_of_the_machine_that_it_repla
 
 #[test]
 fn a_process_that_once_took_its_place_back_does_not_pass_for_a_later_successor() {
-    play(async |members| {
-        let world = members.world.clone();
-        members.replace(0, 9301).await;
-        members.seeds[0] = "a:9300".into();
-        members.start_with(0, false, true);
-        members.await_serving("after a move back").await;
+    for is_vacated in [false, true] {
+        play(async |members| {
+            let world = members.world.clone();
+            members.replace(0, 9301).await;
+            members.seeds[0] = "a:9300".into();
+            members.start_with(0, false, true);
+            members.await_serving("after a move back").await;
 
-        let [hung, forgetful, absent, spare] = ["a", "b", "c", "spare"].map(|name| world.machine(name));
-        hung.freeze();
-        sleep(10 * SECOND).await;
-        (members.machines[0], members.seeds[0]) = ("spare", "spare:9300".into());
-        members.start(0, false);
-        members.await_serving("after a second replacement").await;
-        let older = forgetful.copy_disk();
-        absent.kill();
-        members.gateway(1).create("shop").await.unwrap();
-        spare.power_cut();
-        forgetful.power_cut();
-        forgetful.restore_disk(&older);
+            let [hung, forgetful, absent, spare] = ["a", "b", "c", "spare"].map(|name| world.machine(name));
+            hung.freeze();
+            sleep(10 * SECOND).await;
+            (members.machines[0], members.seeds[0]) = ("spare", "spare:9300".into());
+            members.start(0, false);
+            members.await_serving("after a second replacement").await;
+            let older = forgetful.copy_disk();
+            // A member that refuses connections loses its seat at once.
+            if is_vacated {
+                absent.kill()
+            } else {
+                absent.power_cut()
+            }
+            members.gateway(1).create("shop").await.unwrap();
+            spare.power_cut();
+            forgetful.power_cut();
+            forgetful.restore_disk(&older);
 
-        hung.thaw();
-        members.seeds[0] = "a:9300".into();
-        (1..3).for_each(|seat| members.start(seat, false));
-        sleep(20 * SECOND).await;
-        assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
-        members.seeds[0] = "spare:9300".into();
-        members.start(0, false);
-        members.await_serving("once the successor is back").await;
-        assert_eq!(members.gateway(1).sees("shop").await, Ok(true));
-    });
+            hung.thaw();
+            members.seeds[0] = "a:9300".into();
+            (1..3).for_each(|seat| members.start(seat, false));
+            sleep(20 * SECOND).await;
+            assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
+            members.seeds[0] = "spare:9300".into();
+            // Beside a vacant seat, the manual has the others restarted with the present seeds.
+            (0..if is_vacated { 3 } else { 1 }).for_each(|seat| members.start(seat, false));
+            members.await_serving("once the successor is back").await;
+            assert_eq!(members.gateway(1).sees("shop").await, Ok(true));
+        });
+    }
 }
 
 #[test]
