@@ -7,6 +7,7 @@ Control: a bulk of under 10 MB has one epoch, and may be `atomic`.
 """
 import random
 from concurrent.futures import ThreadPoolExecutor
+
 from rig import *
 
 IDS, ITEMS, ROUNDS = 30_000, 45_000, 4
@@ -38,7 +39,7 @@ def body(c):
     for round in range(ROUNDS):
         with ThreadPoolExecutor() as pool:
             copies = [pool.submit(insist, round, random.Random(2 * round + it)) for it in range(2)]
-            until(lambda: c.ask("GET", f"/stock/_doc/{round}-1")[0] == 200, 60, 0.01)
+            until(lambda round=round: c.ask("GET", f"/stock/_doc/{round}-1")[0] == 200, 60, 0.01)
             c.kill(NODES[round % 3]), c.start(NODES[round % 3])
         (status, items), other = (it.result() for it in copies)
         if status != 200 or other != (status, items) or any("error" in next(iter(item.values())) for item in items):
