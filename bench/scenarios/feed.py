@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
 """Measures what a nightly feed does to sellers' edits, on the cluster that `run up` and `run load` have made.
 
-    feed.py streams RATE    eight streams of bulks of 10,000 listings: alone, and then beside the main job at RATE searches a second
-    feed.py huge            small writes beside one bulk of 99 MB, which has the default timeout
-    feed.py ngrams          the same beside one of 10 MB, whose texts are cut into n-grams
+    feed.py streams RATE [ITEMS]    eight streams of bulks of 10,000 listings, or so many: alone, and then beside the main job at RATE searches a second
+    feed.py instalments RATE        the same for one bulk of 99 MB after another
+    feed.py restore RATE            the same for a restore of the listings; `run up` needs `--snapshot-folder`
+    feed.py huge                    small writes beside one bulk of 99 MB, which has the default timeout
+    feed.py ngrams                  the same beside one of 10 MB, whose texts are cut into n-grams
 
 It exits with 1 if a limit was missed.
 """
 import http.client, itertools, json, os, subprocess, sys, time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 ROOT = os.path.abspath(f"{__file__}/../../..")
@@ -15,6 +18,7 @@ DIR = os.environ.get("DIR", f"{ROOT}/target/bench/data")
 REFEREE = os.environ.get("BIN", f"{ROOT}/target/release") + "/referee"
 FEED_LISTINGS = os.environ.get("FEED_LISTINGS", "1500000")
 SECONDS = 12
+LEAST_FEED_RATE = 50_000
 
 
 def ask(method, path, body=None, gateway=0):
@@ -30,20 +34,65 @@ def referee(*words):
     return (done.stdout or done.stderr).splitlines()[-1]
 
 
-def streams(rate):
-    def feed():
-        return referee("load", "--index", "feed", "--state", f"{DIR}/feed-state", "--replace", "--listings", FEED_LISTINGS, "--clients", 8, "--batch", 10_000)
+def beside_the_main_job(rate: str, feed: Callable[[], int]) -> bool:
+    """`feed` stores some listings in the index `feed`, and tells how many. It is repeated for as long as the main job runs."""
+    def timed(until: Callable[[], bool]) -> float:
+        began, listings = time.monotonic(), feed()
+        while not until():
+            listings += feed()
+        speed = listings / (time.monotonic() - began)
+        ask("DELETE", "/feed?timeout=60s")
+        return speed
 
-    print("alone, the feed", feed())
+    alone = timed(lambda: True)
     with ThreadPoolExecutor() as pool:
-        fed = pool.submit(feed)
+        end = time.monotonic() + SECONDS + 3
+        fed = pool.submit(timed, lambda: time.monotonic() > end)
         summary = json.loads(referee("run", "--state", f"{DIR}/state", "--rate", rate, "--edit-rate", int(rate) * 12 // 5, "--warmup", 2, "--seconds", SECONDS, "--check", 20))
-    print("beside the main job, it", fed.result())
-    ask("DELETE", "/feed?timeout=60s")
     limits = {"searches": 50, "edits": 250}
-    for kind in limits:
-        print(kind, "p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms, {failed} failed".format(**summary[kind]))
-    return summary["verdict"] == "ok" and all(summary[kind]["p99_ms"] <= limit and not summary[kind]["failed"] for kind, limit in limits.items())
+    times = ", ".join("{} p50 {p50_ms:.0f} p99 {p99_ms:.0f} ms, {failed} failed".format(kind, **summary[kind]) for kind in limits)
+    print(f"{sys.argv[1]}: {alone:.0f} listings a second alone, {fed.result():.0f} beside {times}; {summary['verdict']}")
+    is_kept = all(summary[kind]["p99_ms"] <= limit and not summary[kind]["failed"] for kind, limit in limits.items())
+    return summary["verdict"] == "ok" and is_kept and fed.result() >= LEAST_FEED_RATE
+
+
+def streams(rate: str, items: str = "10000") -> bool:
+    def feed() -> int:
+        referee("load", "--index", "feed", "--state", f"{DIR}/feed-state", "--replace", "--listings", FEED_LISTINGS, "--clients", 8, "--batch", items)
+        return int(ask("GET", "/feed/_count")[1]["count"])
+
+    return beside_the_main_job(rate, feed)
+
+
+def instalments(rate: str) -> bool:
+    definition, body = ask("GET", "/listings/_mapping")[1]["listings"], bulk_of(some_listings(), 99)
+
+    def feed() -> int:
+        ask("PUT", "/feed?timeout=60s", definition)
+        answer = ask("POST", "/feed/_bulk?filter_path=errors,error", body)
+        assert answer == (200, {"errors": False}), answer
+        return body.count(b"\n") // 2
+
+    return beside_the_main_job(rate, feed)
+
+
+def restore(rate: str) -> bool:
+    def feed() -> int:
+        ask("DELETE", "/feed?timeout=60s")
+        answer = ask("POST", "/_snapshot/feed/one/_restore?wait_for_completion=true", {"rename_pattern": "listings", "rename_replacement": "feed"})
+        assert answer[0] == 200, answer
+        return int(ask("GET", "/feed/_count")[1]["count"])
+
+    assert ask("PUT", "/_snapshot/feed", {"type": "fs", "settings": {"location": "feed"}})[0] == 200
+    ask("PUT", "/_snapshot/feed/one?wait_for_completion=true", {"indices": "listings"})
+    return beside_the_main_job(rate, feed)
+
+
+def bulk_of(sources: list[object], megabytes: int) -> bytes:
+    body, lines = bytearray(), itertools.cycle([json.dumps(source) for source in sources])
+    while len(body) < megabytes * 1_000_000:
+        body += f'{{"index":{{"_id":"{len(body)}"}}}}\n{next(lines)}\n'.encode()
+    return bytes(body)
 
 
 def some_listings():
@@ -57,9 +106,7 @@ def beside_one_bulk(definition, sources, megabytes):
         assert ask("PUT", "/bystander/_doc/1?timeout=60s", {"n": 1}, gateway=-1)[0] in (200, 201)
         return time.monotonic() - began
 
-    body, lines = bytearray(), itertools.cycle([json.dumps(source) for source in sources])
-    while len(body) < megabytes * 1_000_000:
-        body += f'{{"index":{{"_id":"{len(body)}"}}}}\n{next(lines)}\n'.encode()
+    body = bulk_of(sources, megabytes)
     assert ask("PUT", "/feed?timeout=60s", definition)[0] == 200
     write()
     with ThreadPoolExecutor(64) as pool:
@@ -88,7 +135,7 @@ def ngrams():
     return beside_one_bulk({"settings": {"analysis": analysis}, "mappings": {"properties": properties}}, sources, 10)[0]
 
 
-if len(sys.argv) < 2 or sys.argv[1] not in ("streams", "huge", "ngrams"):
+if len(sys.argv) < 2 or sys.argv[1] not in ("streams", "instalments", "restore", "huge", "ngrams"):
     sys.exit(__doc__)
 URLS = open(f"{DIR}/urls").read().strip()
 sys.exit(not globals()[sys.argv[1]](*sys.argv[2:]))
