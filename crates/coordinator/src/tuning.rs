@@ -20,6 +20,8 @@ pub mod pace {
     pub const MAX_PAUSE: Duration = Duration::from_millis(70);
     /// Against the longest, this takes a fifth off an edit's time, and adds 3% to a search's. See `journal/scale/settings-between-machines.md`.
     pub const PAUSE_BETWEEN_MACHINES: Duration = Duration::from_millis(40);
+    /// A large cluster draws its pause out only while that and an epoch's mean transit take no longer together.
+    pub const MAX_PAUSE_AND_TRANSIT: Duration = Duration::from_millis(200);
     /// A pause is drawn out by half for a gateway that is late, but by no more than this, since it may have died.
     pub const MAX_WAIT_FOR_REGULARS: Duration = Duration::from_millis(15);
     /// The requests a second at which the pause is longest.

@@ -8,8 +8,8 @@
 use super::haste::Haste;
 use crate::tuning::pace::{
     BUSY_RATE, BUSY_RATE_IF_CROWDED, HASTY_PAUSES_IN_A_TRANSIT, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE,
-    MAX_TRANSIT_FOR_HASTE, MAX_WRITES_FOR_HASTE, MIN_PAUSE, MIN_RATE_FOR_HASTE, PAUSE_BETWEEN_MACHINES, PAUSE_PER_PAIR,
-    PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+    MAX_PAUSE_AND_TRANSIT, MAX_TRANSIT_FOR_HASTE, MAX_WRITES_FOR_HASTE, MIN_PAUSE, MIN_RATE_FOR_HASTE,
+    PAUSE_BETWEEN_MACHINES, PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
 };
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
@@ -82,6 +82,18 @@ impl Load {
             return MAX_EPOCH_ALLOWANCE;
         }
         ((self.allowance * MAX_EPOCH_WORK.as_secs_f64()) as u64).clamp(MIN_EPOCH_ALLOWANCE, MAX_EPOCH_ALLOWANCE)
+    }
+
+    /// The least pause of a large cluster whose epochs have lately taken so long to reach the watermark. Each of them costs all
+    /// nodes much, so it is the longest for as long as that leaves edits within their limit.
+    pub fn pause_while_edits_have_room(
+        &self,
+        transit: Duration,
+        ClusterSize { data_nodes, .. }: ClusterSize,
+    ) -> Duration {
+        let is_large = PAUSE_PER_PAIR * data_nodes * data_nodes >= MAX_CALM_PAUSE;
+        let share = if is_large && !self.is_hasty(transit) { (self.requests / BUSY_RATE).min(1.0) } else { 0.0 };
+        MAX_PAUSE.mul_f64(share).min(MAX_PAUSE_AND_TRANSIT.saturating_sub(transit))
     }
 
     pub fn is_hasty(&self, transit: Duration) -> bool {
@@ -167,6 +179,17 @@ mod tests {
             load.pause_between_machines(Duration::from_millis(transit), size).as_millis()
         };
         assert_eq!([pause(60, 36 * 5), pause(120, 36 * 5), pause(60, 54 * 18)], [40, 60, 70]);
+    }
+
+    #[test]
+    fn a_large_and_busy_cluster_has_the_longest_pause_while_edits_have_room() {
+        let pause = |data_nodes, requests, transit| {
+            let size = ClusterSize { data_nodes, partitions: 5, slices: 36 * 5 };
+            let (load, transit) = (Load { requests, ..Load::default() }, Duration::from_millis(transit));
+            load.pause_while_edits_have_room(transit, size).as_millis()
+        };
+        assert_eq!([40, 130, 150, 300].map(|transit| pause(54, 6000.0, transit)), [70, 70, 50, 0]);
+        assert_eq!([pause(54, 300.0, 40), pause(12, 6000.0, 40)], [7, 0]);
     }
 
     #[test]

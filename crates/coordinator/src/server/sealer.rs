@@ -51,6 +51,8 @@ pub(crate) struct Sealer {
     ledger: Arc<Ledger>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
+    /// The same without a bound on each.
+    whole_transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
     next_seal: Mutex<Duration>,
     is_hasty: Mutex<bool>,
@@ -78,6 +80,7 @@ impl Sealer {
             holds: Default::default(),
             ledger: ledger.clone(),
             transit: Default::default(),
+            whole_transit: Default::default(),
             next_seal: Default::default(),
             is_hasty: Default::default(),
             expiry: Default::default(),
@@ -205,6 +208,7 @@ impl Sealer {
             let transit = self.accounts.lock().transit_for_pause(*self.transit.lock(), now);
             let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
             let pause = pause(&load, transit, cluster_size);
+            let pause = pause.max(load.pause_while_edits_have_room(*self.whole_transit.lock(), cluster_size));
             let is_hasty = load.is_hasty(transit);
             *self.is_hasty.lock() = is_hasty;
             *self.next_seal.lock() = now + pause;
@@ -286,7 +290,10 @@ impl Sealer {
         mut progress: watch::Receiver<Reached>,
     ) {
         let _ = progress.wait_for(|at| at.announced >= sealed).await;
-        tracing::trace!(target: "epochs", epoch = sealed.0, took = (self.host.now() - proposed_at).as_micros(), "visible");
+        let took = self.host.now() - proposed_at;
+        tracing::trace!(target: "epochs", epoch = sealed.0, took = took.as_micros(), "visible");
+        let mean = *self.whole_transit.lock();
+        *self.whole_transit.lock() = (7 * mean + took) / 8;
         if self.accounts.lock().finish(spent, self.host.now()) {
             self.arrived.notify_one();
         }
