@@ -70,6 +70,8 @@ shortcuts! {
     Fetched,
     /// A copy of a filter's list stands for probes. It speaks only for the seqs and the epochs that it covers.
     CopiedList,
+    /// A part of the driver is left out. The copy of a list that every match is in must cover the part's seqs, and have none of them.
+    PartRuledOut,
     /// A mark in the rows stands for a list. The index must say that every version has been marked.
     Mark,
 }

@@ -55,16 +55,17 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 
     let interpreters = peers.account().part();
     interpreters.charge(super::scripts::idle_bytes(pass))?;
-    let reader = ListReader::new(snapshot, &pass.lists[driver]);
+    let mut reader = ListReader::new(snapshot, &pass.lists[driver]);
     let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
     Shortcut::CountFromDictionary.note_if(|| known_count.is_some());
+    let tests = Tests::new(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
+    reader.postings.retain(|&(part, ..)| !tests.rule_out(part));
     let tally_key = tallies::key(pass, reader.len()).filter(|_| known_count.is_none());
     if known_count.is_none()
         && let Some(results) = ranges::run_side_by_side(group, pass, &reader, tally_key.as_deref(), peers).await?
     {
         return Ok(Reply::Passed(Box::new(results)));
     }
-    let tests = Tests::new(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
     let memory = Memory::new(peers.account());
     let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
     (execution.results.statistics, execution.tally_key) = (statistics, tally_key);

@@ -85,6 +85,14 @@ impl<'a> Tests<'a> {
         Tests { lists, words }
     }
 
+    /// Whether the copy of a required list shows that a part has no match, as it does of all but the newest for a new tag.
+    pub fn rule_out(&self, part: Part) -> bool {
+        let mut copies = self.lists.iter().filter(|test| test.is_required).filter_map(|test| test.cached.as_ref());
+        let is_ruled_out = copies.any(|copy| copy.has_none_of(&part.seqs()));
+        Shortcut::PartRuledOut.note_if(|| is_ruled_out);
+        is_ruled_out
+    }
+
     pub fn companions(&self, snapshot: &Snapshot, driver: &Term) -> Companions {
         let companion = |&(word, weight): &(&Term, WordWeight)| {
             (word != driver).then(|| snapshot.companion(driver.as_bytes(), word.as_bytes(), Some(weight)))

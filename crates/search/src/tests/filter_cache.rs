@@ -68,11 +68,39 @@ fn a_pin_does_not_trust_chunks_that_lack_its_versions_and_pieces_are_put_togethe
 }
 
 #[test]
-fn few_probes_earn_no_chunk() {
+fn a_copy_that_has_caught_up_takes_one_round_for_each_epoch_however_few_its_new_versions() {
     World::run(1, async |world| {
-        let cluster = start(&world).await;
+        let mut cluster = start(&world).await;
         let limits = Limits { chunk_postings: 1 << 20, ..LIMITS };
-        assert_eq!(moved(&cluster, limits, cluster.latest(), "new", 20).await, [600; 20]);
+        assert_eq!(moved(&cluster, limits, cluster.latest(), "new", 6).await, [600, 600, 600, 600, 0, 0]);
+        // They are enough for their chunks to be joined twice.
+        for epoch in 0..70 {
+            write(&mut cluster, 10 * epoch..10 * epoch + 10, 1).await;
+            assert_eq!(moved(&cluster, limits, cluster.latest(), "new", 3).await, [2, 0, 0]);
+            assert_eq!(moved(&cluster, limits, Epoch(cluster.latest().0 - 1), "new", 1).await, [0]);
+        }
+    });
+}
+
+#[test]
+fn a_filter_on_a_new_tag_scans_only_the_versions_since_it_came() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        for _ in 0..4 {
+            cluster.write([], false).await;
+        }
+        let tags = || Some(vec![["oak", "flash"].map(|tag| Value::Keyword(tag.into())).into()]);
+        let lone = || Some(vec![vec![Value::Keyword("flash".into())]]);
+        cluster.write((0..2000).map(|n| (format!("new {n}"), if n < 50 { tags() } else { lone() })), false).await;
+        let filter = ["oak", "flash"].map(|tag| Query::Term(TAGS, tag.into())).into();
+        let (query, sort) = (Query::Bool(Bool { filter, ..Bool::default() }), vec![SortKey::new(SortBy::Seq, true)]);
+        let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 999, aggregations: Vec::new() };
+        let mut scanned = Vec::new();
+        for _ in 0..30 {
+            let limits = Limits { short_list: 8, ..LIMITS };
+            scanned.push(cluster.check(limits, cluster.latest(), &search).await.1.scanned);
+        }
+        assert!(scanned[1] == 650 && scanned[29] == 50, "{scanned:?}");
     });
 }
 

@@ -5,6 +5,7 @@ use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
 use epochal_store::{BLOCK, Snapshot, prefetch};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Which versions in a range of seqs have a term.
 pub struct Chunk {
@@ -51,6 +52,40 @@ impl Chunk {
         Chunk { seqs, epoch, postings, is_newest, set }
     }
 
+    /// One for several that follow each other, unless any is damaged.
+    pub fn joined(chunks: &[Arc<Chunk>]) -> Option<Chunk> {
+        let (first, last) = (chunks.first()?, chunks.last()?);
+        let (mut postings, mut reading) = (Vec::new(), Reading::default());
+        for chunk in chunks {
+            match &chunk.set {
+                Set::Bitmap { first, words } => {
+                    for (word, start) in words.iter().zip((*first..).step_by(BITS as usize)) {
+                        let mut bits = reading.read(word);
+                        while bits != 0 {
+                            postings.push(start + u64::from(bits.trailing_zeros()));
+                            bits &= bits - 1;
+                        }
+                    }
+                }
+                Set::Sorted(sorted) => postings.extend(sorted.iter().map(|posting| reading.read(posting))),
+            }
+        }
+        let epoch = chunks.iter().map(|chunk| chunk.epoch).max()?;
+        (!reading.is_damaged).then(|| Chunk::new(first.seqs.start..last.seqs.end, epoch, &[(postings, last.seqs.end)]))
+    }
+
+    /// Whether it is sure to have none of some seqs.
+    pub fn has_none_of(&self, seqs: &Range<Seq>) -> bool {
+        match &self.set {
+            Set::Bitmap { first, words } => seqs.end <= *first || first + BITS * words.len() as u64 <= seqs.start,
+            Set::Sorted(sorted) => {
+                let mut reading = Reading::default();
+                let next = sorted.get(sorted.partition_point(|posting| reading.read(posting) < seqs.start));
+                next.is_none_or(|posting| reading.read(posting) >= seqs.end) && !reading.is_damaged
+            }
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         let (Set::Bitmap { words: items, .. } | Set::Sorted(items)) = &self.set;
         size_of::<Chunk>() + size_of_val(&items[..])
@@ -66,22 +101,18 @@ impl Chunk {
     /// Whether it has a seq of its range. Those that one `reading` is used for must ascend.
     #[inline]
     pub fn contains(&self, seq: Seq, reading: &mut Reading) -> bool {
-        let mut read = |&word: &u64| {
-            reading.is_damaged |= word.count_ones() % 2 == 1;
-            word & !(1 << BITS)
-        };
         match &self.set {
             Set::Bitmap { first, words } => {
                 let bit = seq.wrapping_sub(*first);
-                words.get((bit / BITS) as usize).is_some_and(|word| read(word) >> (bit % BITS) & 1 == 1)
+                words.get((bit / BITS) as usize).is_some_and(|word| reading.read(word) >> (bit % BITS) & 1 == 1)
             }
             Set::Sorted(sorted) => {
                 let (rest, mut reach) = (&sorted[reading.passed..], 1);
-                while rest.get(reach).is_some_and(|posting| read(posting) < seq) {
+                while rest.get(reach).is_some_and(|posting| reading.read(posting) < seq) {
                     reach *= 2;
                 }
-                reading.passed += rest[..rest.len().min(reach)].partition_point(|posting| read(posting) < seq);
-                sorted.get(reading.passed).map(read) == Some(seq)
+                reading.passed += rest[..rest.len().min(reach)].partition_point(|posting| reading.read(posting) < seq);
+                sorted.get(reading.passed).is_some_and(|posting| reading.read(posting) == seq)
             }
         }
     }
@@ -94,6 +125,14 @@ pub struct Reading {
     pub passed: usize,
     /// Whether a bit has flipped, so that nothing that was read can be trusted.
     pub is_damaged: bool,
+}
+
+impl Reading {
+    #[inline]
+    fn read(&mut self, &word: &u64) -> u64 {
+        self.is_damaged |= word.count_ones() % 2 == 1;
+        word & !(1 << BITS)
+    }
 }
 
 fn with_parity(word: u64) -> u64 {
@@ -135,6 +174,6 @@ fn a_chunk_with_a_flipped_bit_tells_nothing() {
         let (Set::Bitmap { words, .. } | Set::Sorted(words)) = &mut chunk.set;
         words[0] ^= 1;
         chunk.contains(1, &mut reading);
-        assert!(reading.is_damaged);
+        assert!(reading.is_damaged && Chunk::joined(&[Arc::new(chunk)]).is_none());
     }
 }

@@ -7,6 +7,7 @@ use crate::group::verify::Site;
 use crate::step::List;
 use epochal_events::{Event, emit};
 use epochal_model::{Error, GroupId, Seq};
+use epochal_store::Part;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
@@ -22,7 +23,11 @@ impl<'a, P: Peers> Site<'a, P> {
         let share = |group: GroupId| self.postings_in(group, term, &seqs, max);
         let shares = try_join_all(groups.into_iter().map(share).collect::<Vec<_>>()).await?;
         emit(Event::ListCopied);
-        self.peers.filters().add(fetch, Chunk::new(seqs, self.snapshot.epoch(), &shares));
+        self.peers.filters().add(
+            fetch,
+            Chunk::new(seqs, self.snapshot.epoch(), &shares),
+            self.pass.limits.chunk_postings as usize,
+        );
         Ok(())
     }
 
@@ -34,10 +39,12 @@ impl<'a, P: Peers> Site<'a, P> {
         probed.into_iter().find_map(|(place, candidates)| {
             // Seqs grow with the epoch, so every version before one that the snapshot shows is in some group by now.
             let (_, newest, _) = driver.postings.first()?;
-            let end = newest.last(newest.blocks() - 1) + 1;
+            let memtables = self.snapshot.parts().filter(Part::is_memtable).map(|part| part.seqs());
+            let ends = memtables.filter(|seqs| !seqs.is_empty()).map(|seqs| seqs.end);
+            let end = ends.fold(newest.last(newest.blocks() - 1) + 1, Seq::max);
             let list = &self.pass.lists[place];
-            let fetch =
-                self.peers.filters().note_probes(self.peers.index(), list, candidates, end, self.pass.limits)?;
+            let probes = (candidates, list.place.whole() != Some(self.group));
+            let fetch = self.peers.filters().note_probes(self.peers.index(), list, probes, end, self.pass.limits)?;
             Some((list, fetch, end))
         })
     }

@@ -5,7 +5,8 @@
 //! the oldest versions to the newest. What it does not cover yet is probed for as ever.
 //!
 //! Passes fetch the chunks beside their probes. A filter must be in frequent use to get any, and each is paid for by probes that it
-//! would have spared. So a small collection copies nothing.
+//! would have spared. Once a copy has caught up, any pass that has to probe for a newer version fetches all those that there are. So
+//! however many searches filter on a tag, a node asks its group about once an epoch.
 
 mod chunk;
 mod fetch;
@@ -26,8 +27,11 @@ use std::sync::{Arc, Weak};
 const USES_REMEMBERED: u32 = 1024;
 /// A chunk is fetched once candidates as many as this part of its postings have been probed for.
 const POSTINGS_PER_CANDIDATE: u64 = 32;
-/// A last chunk with less than this part of the postings that it may have is fetched again, and not followed by another.
-const SHORT_CHUNK: usize = 4;
+/// A round of probes counts for so many fewer candidates than that at least, since its wait is most of its cost.
+const ROUNDS_PER_CHUNK: u64 = 4;
+/// Once a copy ends in so many short chunks, the older ones are joined. The newest stay apart, for searches that are a few epochs behind.
+const MAX_SHORT_CHUNKS: usize = 32;
+const CHUNKS_LEFT_APART: usize = 8;
 
 /// The copies that one node has, for all of its groups and indexes.
 pub struct FilterCache {
@@ -92,27 +96,27 @@ impl FilterCache {
         (usable > 0).then(|| CachedList { chunks: filter.chunks.clone(), usable })
     }
 
-    /// Is told that a pass probes for so many candidates, and decides whether it is also to fetch some seqs below `end`.
+    /// Is told that a pass probes for so many candidates, here or in a round with another group, and decides whether it is also to fetch some seqs below `end`.
     pub(super) fn note_probes(
         &self,
         index: IndexId,
         list: &List,
-        candidates: u64,
+        (candidates, is_round): (u64, bool),
         end: Seq,
         limits: Limits,
     ) -> Option<Fetch> {
         let key = key(index, list)?;
         let mut state = self.state.lock();
         let filter = state.filters.get_mut(&key)?;
-        filter.probed += candidates;
-        let is_earned =
-            filter.uses >= limits.filter_uses && filter.probed * POSTINGS_PER_CANDIDATE >= limits.chunk_postings.into();
+        let for_a_chunk = u64::from(limits.chunk_postings).div_ceil(POSTINGS_PER_CANDIDATE);
+        let for_a_round = for_a_chunk.div_ceil(ROUNDS_PER_CHUNK);
+        filter.probed += if is_round { candidates.max(for_a_round) } else { candidates };
         let last = filter.chunks.last();
-        if !is_earned || filter.fetch.strong_count() > 0 || last.is_some_and(|chunk| chunk.seqs.end >= end) {
+        let price = if last.is_some_and(|chunk| chunk.is_newest) { for_a_round } else { for_a_chunk };
+        let from = last.map_or(0, |chunk| chunk.seqs.end);
+        if filter.uses < limits.filter_uses || filter.probed < price || filter.fetch.strong_count() > 0 || from >= end {
             return None;
         }
-        let is_short = |chunk: &Chunk| chunk.is_newest && chunk.postings < limits.chunk_postings as usize / SHORT_CHUNK;
-        let from = last.map_or(0, |chunk| if is_short(chunk) { chunk.seqs.start } else { chunk.seqs.end });
         let token = Arc::new(());
         filter.fetch = Arc::downgrade(&token);
         filter.probed = 0;
@@ -120,15 +124,25 @@ impl FilterCache {
         state.make_room(self.max_bytes, uses).then_some(Fetch { key, from, _token: token })
     }
 
-    pub(super) fn add(&self, fetch: Fetch, chunk: Chunk) {
+    /// Takes the chunk that was asked for. A full one has so many postings.
+    pub(super) fn add(&self, fetch: Fetch, chunk: Chunk, full: usize) {
         assert_eq!(chunk.seqs.start, fetch.from, "the chunk is the one that was asked for");
-        let mut state = self.state.lock();
-        let Some(filter) = state.filters.get_mut(&fetch.key) else { return };
-        let earlier = &filter.chunks[..filter.chunks.partition_point(|old| old.seqs.end <= fetch.from)];
         // The filter may have been dropped meanwhile, and have begun anew.
-        if earlier.last().map_or(0, |old| old.seqs.end) == fetch.from {
-            filter.chunks = earlier.iter().cloned().chain([Arc::new(chunk)]).collect();
-            filter.bytes = filter.chunks.iter().map(|chunk| chunk.bytes()).sum();
+        let is_next = |filter: &Filter| filter.chunks.last().map_or(0, |last| last.seqs.end) == fetch.from;
+        let earlier = self.state.lock().filters.get(&fetch.key).filter(|it| is_next(it)).map(|it| it.chunks.clone());
+        let Some(earlier) = earlier else { return };
+        let mut chunks = Vec::from_iter(earlier.iter().cloned().chain([Arc::new(chunk)]));
+        let short = chunks.iter().rev().take_while(|chunk| chunk.postings < full / 2).count();
+        if short >= MAX_SHORT_CHUNKS {
+            let older = chunks.len() - short..chunks.len() - CHUNKS_LEFT_APART;
+            match Chunk::joined(&chunks[older.clone()]) {
+                Some(joined) => _ = chunks.splice(older, [Arc::new(joined)]),
+                None => chunks.truncate(older.start),
+            }
+        }
+        if let Some(filter) = self.state.lock().filters.get_mut(&fetch.key).filter(|it| is_next(it)) {
+            filter.bytes = chunks.iter().map(|chunk| chunk.bytes()).sum();
+            filter.chunks = chunks.into();
         }
     }
 }
@@ -159,6 +173,13 @@ impl CachedList {
     /// Whether what it has of some seqs was fetched by an epoch.
     pub fn is_as_old_as(&self, epoch: Epoch, seqs: &std::ops::Range<Seq>) -> bool {
         self.from(seqs.start).iter().take_while(|chunk| chunk.seqs.start < seqs.end).all(|chunk| chunk.epoch <= epoch)
+    }
+
+    /// Whether it is sure that the list has none of some seqs.
+    pub fn has_none_of(&self, seqs: &std::ops::Range<Seq>) -> bool {
+        let chunks = self.from(seqs.start);
+        chunks.last().is_some_and(|last| last.seqs.end >= seqs.end)
+            && chunks.iter().take_while(|chunk| chunk.seqs.start < seqs.end).all(|chunk| chunk.has_none_of(seqs))
     }
 
     fn from(&self, seq: Seq) -> &[Arc<Chunk>] {
