@@ -30,7 +30,8 @@
 //! 4. Matches go to the *collectors*: the top k, the total and the aggregations (`group/collect/`).
 //!
 //! The gateway merges the passes' results. It chooses drivers by [`Estimates`] of document frequencies that it has kept from
-//! earlier searches. Exact ones, which BM25 needs, come back with the first round of probes, even if that has no candidate.
+//! earlier searches. BM25 needs exact ones, so the gateway asks for those beside the passes, which meanwhile go by the estimates
+//! (`gateway/presumed.rs`). Where that cannot be done, they come back with the first round of probes, even if that has no candidate.
 //!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //! A phrase is a list whose frequencies the pass works out from its words' positions (`group/positions.rs`). Short documents have none.
@@ -44,6 +45,7 @@
 //!
 //! What the two sides share is in [`epochal_steps`]. This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
+mod facts;
 mod gateway;
 mod group;
 mod shortcut;

@@ -40,6 +40,11 @@ shortcuts! {
     SharesOfTheCount,
     /// A pass is dropped, or only counts. The best scores must come first, and its bound must be below a true hit's.
     Outscored,
+    /// Passes go by recalled lengths, and the gateway scores their hits anew. Facts must be all that the score depends on, the
+    /// newest must win ties, and no weight may turn out to be off by more than the slack.
+    PresumedWeights,
+    /// Such passes are thrown away, and the search is planned anew with the true weights.
+    Misweighed,
     /// A group declines a driver, and the search is planned anew. Nothing of the first plan is kept.
     Declined,
     /// Only the best candidates of a phrase or a prefix are read. Its bound may cost no document its match or its place.

@@ -41,6 +41,16 @@ pub mod stages {
     pub const SHARE_OF_OTHERS: f32 = 0.15;
 }
 
+/// How passes go by weights that are only nearly right.
+pub mod presumed {
+    /// The share by which any two weights may be off, against each other. A word may then be some 3% commoner than was recalled.
+    pub const SLACK: f64 = 0.005;
+    /// A deeper page takes longer than a round trip.
+    pub const MAX_DEPTH: usize = 1000;
+    /// So many ties are dropped one by one in the time that a short list takes for a posting, and a pass gives up after that list's worth.
+    pub const TIES_PER_SHORT_POSTING: usize = 4;
+}
+
 /// Which words of a scored search are scored whole, in place of a pass each.
 pub mod rare {
     /// Such a word has no more than this fraction of a short list's postings,

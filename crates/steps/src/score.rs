@@ -86,7 +86,7 @@ pub struct Bm25 {
 }
 
 /// A field's totals over the live documents that have it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FieldStatistics {
     pub documents: u64,
     pub length: u64,

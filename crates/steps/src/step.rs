@@ -319,6 +319,28 @@ pub struct Goal {
     pub aggregations: Vec<Counted>,
     /// Whether a pass that does not reach its limit is to name its matches, since another may have them too.
     pub names_matches: bool,
+    /// Set if the pass is not to wait for the statistics of other groups' terms.
+    pub presumption: Since<10, Option<Presumption>>,
+}
+
+/// Weights that are nearly right. The pass then gives every hit that the true ones could put on the page, with its [`Facts`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presumption {
+    /// How many documents are taken to be in some lists, but no more than have the field.
+    pub holders: Vec<(ListId, u64)>,
+    /// A match may be left out only if its score is lower than that of the page's last by over this share.
+    pub slack: f64,
+}
+
+/// What it takes to score the hits of a pass with a [`Presumption`] exactly.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Facts {
+    /// For each hit, the frequencies and lengths that its score depends on, at a byte each.
+    pub of_hits: Vec<(u64, u64)>,
+    /// Those of the fields that are scored.
+    pub totals: Vec<(FieldId, FieldStatistics)>,
+    /// Set if too many matches came close to the page, or a frequency was too high. The results are then of no use.
+    pub are_lacking: bool,
 }
 
 /// A list, as a pass needs to know it.
@@ -456,6 +478,7 @@ pub struct PassResults {
     /// What was measured on the way.
     pub statistics: Vec<ListStatistics>,
     pub cost: Cost,
+    pub facts: Since<10, Facts>,
 }
 
 /// The work that a pass took.
@@ -477,6 +500,9 @@ impl PassResults {
     pub fn merge(&mut self, other: PassResults) {
         self.count = self.count.saturating_add(other.count);
         self.hits.extend(other.hits);
+        let (facts, others) = (&mut self.facts.0, other.facts.0);
+        facts.of_hits.extend(others.of_hits);
+        (facts.totals, facts.are_lacking) = (others.totals, facts.are_lacking | others.are_lacking);
         self.max_score = self.max_score.into_iter().chain(other.max_score).reduce(f32::max);
         self.buckets.resize_with(self.buckets.len().max(other.buckets.len()), Buckets::default);
         self.buckets.iter_mut().zip(other.buckets).for_each(|(sum, buckets)| sum.merge(buckets));

@@ -3,7 +3,7 @@
 use super::{Attempt, Reader};
 use crate::read::metering::Replies;
 use bytes::Bytes;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Search, SourceFilter, Term};
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
@@ -89,6 +89,10 @@ impl Groups for IndexAtEpoch<'_> {
 
     async fn give_way(&self) -> Result<(), Error> {
         self.reader.give_way(1).await
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.reader.cluster_version()
     }
 
     fn hides_documents(&self) -> bool {

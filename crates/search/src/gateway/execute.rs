@@ -1,14 +1,18 @@
 //! Runs a plan's passes, and merges their results. The order in which those come makes no difference.
 
+use super::compile::Compiled;
 use super::plan::{Overlap, Plan};
+use super::presumed::{Measurements, Presumed};
 use super::{Groups, Searcher};
 use crate::buckets::Buckets;
+use crate::facts;
 use crate::limits::share_of_limit;
 use crate::order::TopHits;
 use crate::shortcut::Shortcut;
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
 use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
+use std::ops::Range;
 
 /// Merging makes a copy, in a buffer that grows by doubling.
 const COPIES_IN_A_MERGE: usize = 3;
@@ -19,6 +23,8 @@ pub enum Outcome {
     Found(Found),
     /// The driver was longer than was thought.
     Declined(Vec<ListStatistics>),
+    /// Weights were presumed, and the search must be planned again with what has been found out. It says whether the passes ran.
+    Measured(Box<Compiled>, bool),
 }
 
 impl<G: Groups> Searcher<'_, G> {
@@ -38,39 +44,95 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// `None` if some pass reached its limit, and all together did not reach the plan's.
     async fn execute_counting_to(&self, plan: &Plan<'_>, limit: u64) -> Result<Option<Outcome>, Error> {
-        let mut merged = Merged::new(plan);
-        let account = self.groups.account().part();
-        let mut is_cut_short = false;
-        for drivers in plan.stages() {
-            let limit = if merged.count() >= plan.count_limit { 0 } else { limit };
-            let threshold = merged.hits.last();
-            let mut steps = Vec::new();
-            for pass in drivers.filter_map(|it| plan.pass(it, limit, threshold)) {
-                let mut groups = plan.query.list(pass.driver).place.groups();
-                // All of a stage's passes are made at once, and those of a long search then wait for their turns.
-                account.charge(groups.len() * pass.bytes())?;
-                let last = groups.pop().expect("every list is in some group");
-                steps.extend(groups.into_iter().map(|group| self.send(group, pass.clone(), &account)));
-                steps.push(self.send(last, pass, &account));
-            }
-            for (group, reply) in try_join_all(steps).await? {
+        let mut progress =
+            Progress { merged: Merged::new(plan), limit, is_cut_short: false, account: self.groups.account().part() };
+        let mut stages = plan.stages().into_iter();
+        let (weighed, later_plan);
+        let mut plan = plan;
+        if let Some(presumed) = &plan.presumed {
+            let passes = progress.passes(plan, stages.next().unwrap_or_default())?;
+            weighed = match Box::pin(self.run_presuming(plan, presumed, passes, &mut progress)).await? {
+                Ok(weighed) => weighed,
+                Err(outcome) => return Ok(Some(outcome)),
+            };
+            later_plan = plan.for_weighed(&weighed);
+            plan = &later_plan;
+        }
+        for drivers in stages {
+            let passes = progress.passes(plan, drivers)?;
+            for (group, reply) in self.send_all(passes, &progress.account).await? {
                 match reply {
-                    Reply::Passed(results) => {
-                        is_cut_short |= results.count >= limit;
-                        self.take_note(plan, group, &results)?;
-                        merged.add(*results)?;
-                        if merged.bytes_of_buckets() > BYTES_OF_A_LONG_MERGE {
-                            Box::pin(self.groups.give_way()).await?;
-                        }
-                    }
+                    Reply::Passed(results) => self.take(plan, group, *results, &mut progress).await?,
                     Reply::Declined(statistics) => return Ok(Some(Outcome::Declined(statistics))),
                     _ => return Err(unexpected(group)),
                 }
             }
-            account.resize(COPIES_IN_A_MERGE * merged.bytes())?;
         }
+        let Progress { mut merged, is_cut_short, .. } = progress;
         let is_short = limit < plan.count_limit && is_cut_short && merged.count() < plan.count_limit;
         Ok((!is_short).then(|| Outcome::Found(merged.finish(plan))))
+    }
+
+    /// Runs the first stage beside the steps for its statistics. Gives the query with its true weights, unless the plan has failed.
+    async fn run_presuming(
+        &self,
+        plan: &Plan<'_>,
+        presumed: &Presumed,
+        passes: Vec<(GroupId, Pass)>,
+        progress: &mut Progress<'_>,
+    ) -> Result<Result<Compiled, Outcome>, Error> {
+        Shortcut::PresumedWeights.note();
+        let scores = Vec::from_iter(passes.iter().map(|(_, pass)| pass.score.clone()));
+        let asking =
+            self.ask_for_statistics(plan.query, plan.query.left_to_measure(&passes), facts::fields(&plan.query.score));
+        let (replies, (lists, totals)) = try_join(self.send_all(passes, &progress.account), asking).await?;
+
+        let (mut measured, mut all, mut has_run) = (Measurements::default(), Vec::new(), true);
+        measured.add(&lists, &totals);
+        for (group, reply) in replies {
+            match reply {
+                Reply::Passed(results) => {
+                    measured.add(&results.statistics, &results.facts.0.totals);
+                    all.push((group, results));
+                }
+                Reply::Declined(statistics) => {
+                    measured.add(&statistics, &[]);
+                    has_run = false;
+                }
+                _ => return Err(unexpected(group)),
+            }
+        }
+        let weighed = self.weighed_by(plan.query, &measured)?;
+        let is_lacking = all.iter().any(|(_, results)| results.facts.0.are_lacking);
+        if !has_run || is_lacking || !presumed.holds(plan, &weighed, &measured) {
+            Shortcut::Misweighed.note_if(|| has_run);
+            return Ok(Err(Outcome::Measured(weighed.into(), has_run)));
+        }
+        for ((group, mut results), score) in all.into_iter().zip(scores) {
+            measured.rescore(&weighed, (group, score), &mut results)?;
+            self.take(plan, group, *results, progress).await?;
+        }
+        Ok(Ok(weighed))
+    }
+
+    async fn take(
+        &self,
+        plan: &Plan<'_>,
+        group: GroupId,
+        results: PassResults,
+        progress: &mut Progress<'_>,
+    ) -> Result<(), Error> {
+        progress.is_cut_short |= results.count >= progress.limit;
+        self.take_note(plan, group, &results)?;
+        progress.merged.add(results)?;
+        if progress.merged.bytes_of_buckets() > BYTES_OF_A_LONG_MERGE {
+            Box::pin(self.groups.give_way()).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_all(&self, passes: Vec<(GroupId, Pass)>, account: &Account) -> Result<Vec<(GroupId, Reply)>, Error> {
+        try_join_all(Vec::from_iter(passes.into_iter().map(|(group, pass)| self.send(group, pass, account)))).await
     }
 
     /// The reply is charged for until it has been merged.
@@ -89,6 +151,34 @@ impl<G: Groups> Searcher<'_, G> {
             }
         }
         self.remember(plan.query, &results.statistics)
+    }
+}
+
+/// How far a plan has come.
+struct Progress<'a> {
+    merged: Merged<'a>,
+    /// How far each pass counts, and whether any has got so far.
+    limit: u64,
+    is_cut_short: bool,
+    account: Account,
+}
+
+impl Progress<'_> {
+    /// Those of the next stage, each with its group.
+    fn passes(&mut self, plan: &Plan<'_>, drivers: Range<usize>) -> Result<Vec<(GroupId, Pass)>, Error> {
+        self.account.resize(COPIES_IN_A_MERGE * self.merged.bytes())?;
+        if self.merged.count() >= plan.count_limit {
+            self.limit = 0;
+        }
+        let threshold = self.merged.hits.last();
+        let mut passes = Vec::new();
+        for pass in drivers.filter_map(|it| plan.pass(it, self.limit, threshold)) {
+            let groups = plan.query.list(pass.driver).place.groups();
+            // All of a stage's passes are made at once, and those of a long search then wait for their turns.
+            self.account.charge(groups.len() * pass.bytes())?;
+            passes.extend(groups.iter().copied().zip(std::iter::repeat_n(pass, groups.len())));
+        }
+        Ok(passes)
     }
 }
 

@@ -14,6 +14,7 @@ mod plan;
 mod pooled;
 mod positions;
 mod prefixes;
+mod presumed;
 mod profile;
 mod rare;
 mod rewrite;
@@ -37,6 +38,7 @@ use crate::shortcut::Shortcut;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
 use rewrite::Setting;
@@ -66,6 +68,16 @@ pub trait Groups: Sized + Sync {
     /// How searches are to be cut into steps.
     fn limits(&self) -> Limits {
         Limits::NORMAL
+    }
+
+    /// The share by which presumed weights may be off. Small collections need a larger one to be tested with any that are.
+    fn slack(&self) -> f64 {
+        crate::tuning::presumed::SLACK
+    }
+
+    /// That of the epoch. No step may ask what an older node could not do.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
     }
 
     /// Whether the client may not see some documents. No count of terms or candidates may then refuse its search, since it
@@ -195,7 +207,7 @@ impl<G: Groups> Searcher<'_, G> {
         let page = || Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
         if query.is_cheaper_apart(search, limits) {
             // Both would want the same statistics, and those may show that the lists are short.
-            self.measure_if_needed(&mut query, &page()).await?;
+            self.measure_if_needed(&mut query, &page(), true).await?;
         }
         if query.is_cheaper_apart(search, limits) {
             Shortcut::PageApart.note();
@@ -221,14 +233,17 @@ impl<G: Groups> Searcher<'_, G> {
     async fn run_as_planned(&self, mut query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         // A group declines a pass if its driver is far longer than the plan allowed for, and tells the true length. The
         // search is then planned again. Each list can be declined only once, since it has then been measured.
+        let mut may_presume = true;
         loop {
-            self.measure_if_needed(&mut query, search).await?;
-            let plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
+            self.measure_if_needed(&mut query, search, may_presume).await?;
+            let mut plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
+            plan.presume(may_presume.then(|| self.presume(&query, search, &plan.drivers)).flatten());
             let outcome = self.execute(&plan).await;
             self.groups.note_plan(&plan);
             match outcome? {
                 Outcome::Found(found) => return Ok(found),
                 Outcome::Declined(statistics) => self.learn(&mut query, &statistics, &[])?,
+                Outcome::Measured(measured, has_run) => (query, may_presume) = (*measured, !has_run),
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Chooses which lists drive a search, in what order, and how their passes add up.
 
 use super::compile::{Compiled, CompiledList};
+use super::presumed::Presumed;
 use crate::Limits;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::limits::HIGH_COUNT_LIMIT;
@@ -52,6 +53,8 @@ pub struct Plan<'a> {
     pub(super) count_limit: u64,
     /// If set, a single driver with more postings than this is to be declined.
     max_postings: Option<u64>,
+    /// If set, it holds for the first stage.
+    pub(super) presumed: Option<Presumed>,
 }
 
 /// What is done about a document that is in several drivers.
@@ -107,13 +110,7 @@ impl<'a> Plan<'a> {
             query.put_words_first(&mut drivers);
         }
 
-        let count_limit = match search.aggregations.is_empty() {
-            true if seqs == (0..Seq::MAX) && query.min_matches(&drivers) > search.count_up_to => 0,
-            // One past the limit tells "more than" from "exactly".
-            true => search.count_up_to.saturating_add(1),
-            false => u64::MAX,
-        };
-        Shortcut::TotalFromStatistics.note_if(|| count_limit == 0);
+        let count_limit = query.count_limit(search, &drivers, &seqs);
         Shortcut::MergedPasses.note_if(|| overlap == Overlap::Merged);
         Shortcut::SharedUnionMerged.note_if(|| !stood_for.is_empty() && overlap == Overlap::Merged);
         Shortcut::SharedUnionExcluded.note_if(|| !stood_for.is_empty() && overlap == Overlap::Excluded);
@@ -130,6 +127,7 @@ impl<'a> Plan<'a> {
                 .map(|it| Counted::new(&index.schema, it, &query.condition))
                 .collect(),
             names_matches: overlap == Overlap::Merged,
+            presumption: Since(None),
         };
         let max_postings = if let [driver] = drivers[..] { query.max_postings(driver, limits) } else { None };
         Plan {
@@ -144,6 +142,26 @@ impl<'a> Plan<'a> {
             overlap,
             count_limit,
             max_postings,
+            presumed: None,
+        }
+    }
+
+    pub(super) fn presume(&mut self, presumed: Option<Presumed>) {
+        Arc::make_mut(&mut self.goal).presumption = Since(presumed.as_ref().map(|it| it.presumption.clone()));
+        self.presumed = presumed;
+    }
+
+    /// The same plan for its later stages, once the query has been weighed.
+    pub(super) fn for_weighed<'b>(&'b self, query: &'b Compiled) -> Plan<'b> {
+        Plan {
+            query,
+            seqs: self.seqs.clone(),
+            goal: Arc::new(Goal { presumption: Since(None), ..Goal::clone(&self.goal) }),
+            drivers: self.drivers.clone(),
+            stood_for: self.stood_for.clone(),
+            count_limit: query.count_limit(self.search, &self.drivers, &self.seqs),
+            presumed: None,
+            ..*self
         }
     }
 
@@ -339,6 +357,18 @@ impl fmt::Display for Plan<'_> {
 }
 
 impl Compiled {
+    /// See [`Plan::count_limit`].
+    fn count_limit(&self, search: &Search, drivers: &[ListId], seqs: &Range<Seq>) -> u64 {
+        let limit = match search.aggregations.is_empty() {
+            true if *seqs == (0..Seq::MAX) && self.min_matches(drivers) > search.count_up_to => 0,
+            // One past the limit tells "more than" from "exactly".
+            true => search.count_up_to.saturating_add(1),
+            false => u64::MAX,
+        };
+        Shortcut::TotalFromStatistics.note_if(|| limit == 0);
+        limit
+    }
+
     /// The cheapest ones.
     pub fn drivers(&self, search: &Search, limits: Limits) -> Drivers {
         let cheapest = self.condition.driver_set(&|list| self.cost_of_driving(list, limits));

@@ -84,6 +84,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.give_way().await
     }
 
+    fn cluster_version(&self) -> epochal_compat::ClusterVersion {
+        self.groups.cluster_version()
+    }
+
     fn hides_documents(&self) -> bool {
         self.groups.hides_documents()
     }

@@ -9,7 +9,7 @@
 
 use super::plan::{Overlap, Plan};
 use crate::order;
-use crate::score::Bm25;
+use crate::score::{Bm25, Score};
 use crate::tuning::stages::{FEW_ESSENTIAL, RAREST, SHARE_OF_EXPECTED, SHARE_OF_OTHERS};
 use std::ops::Range;
 
@@ -45,22 +45,26 @@ impl Plan<'_> {
 
     /// How many of the drivers are probably essential.
     fn essential_drivers(&self) -> usize {
-        let threshold = self.estimated_threshold();
+        let (likely, documents) = match &self.presumed {
+            Some(presumed) => (&presumed.likely(&self.query.score), presumed.documents),
+            None => (&self.query.score, self.query.documents),
+        };
+        let threshold = self.estimated_threshold(likely, documents);
         let mut places = vec![usize::MAX; self.query.lists.len()];
         self.drivers.iter().enumerate().for_each(|(place, list)| places[list.0 as usize] = place);
         self.drivers.partition_point(|driver| {
             let is_earlier = |term: &Bm25| places[term.list.0 as usize] < places[driver.0 as usize];
-            self.query.score.bound(&|term| if is_earlier(term) { 0.0 } else { term.max_score() }) >= threshold
+            likely.bound(&|term| if is_earlier(term) { 0.0 } else { term.max_score() }) >= threshold
         })
     }
 
-    fn estimated_threshold(&self) -> f64 {
+    fn estimated_threshold(&self, score: &Score, all_documents: u64) -> f64 {
         let mut shares = vec![0.0; self.query.lists.len()];
         // Those with all of the words that the page is expected to have, were words independent of each other.
-        let mut documents = self.query.documents as f64;
+        let mut documents = all_documents as f64;
         for &driver in &self.drivers {
             let postings = self.query.list(driver).estimate.unwrap_or(0) as f64;
-            let with_it = documents * postings / self.query.documents.max(1) as f64;
+            let with_it = documents * postings / all_documents.max(1) as f64;
             shares[driver.0 as usize] = if with_it >= self.depth() as f64 {
                 documents = with_it;
                 SHARE_OF_EXPECTED
@@ -70,7 +74,7 @@ impl Plan<'_> {
                 0.0
             };
         }
-        self.query.score.bound(&|term| shares[term.list.0 as usize] * term.max_score())
+        score.bound(&|term| shares[term.list.0 as usize] * term.max_score())
     }
 }
 

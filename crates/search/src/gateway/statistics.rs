@@ -1,9 +1,10 @@
 //! Document frequencies: when they are worth a round of their own, and what follows from them.
 
-use super::compile::Compiled;
+use super::compile::{Compiled, CompiledList};
 use super::plan::is_exhaustive;
 use super::{Groups, Searcher};
 use crate::condition::{Condition, ListId};
+use crate::facts;
 use crate::score::FieldStatistics;
 use crate::shortcut::Shortcut;
 use crate::step::{ListStatistics, Reply, Request, unexpected};
@@ -12,12 +13,18 @@ use futures::future::try_join_all;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl<G: Groups> Searcher<'_, G> {
-    /// Mostly nothing is needed: drivers are chosen by estimates, and a single pass fetches its weights with its probes.
-    pub(super) async fn measure_if_needed(&self, query: &mut Compiled, search: &Search) -> Result<(), Error> {
+    /// Mostly nothing is needed: drivers are chosen by estimates, and weights are presumed, or fetched by a single pass with its probes.
+    pub(super) async fn measure_if_needed(
+        &self,
+        query: &mut Compiled,
+        search: &Search,
+        may_presume: bool,
+    ) -> Result<(), Error> {
         let limits = self.groups.limits();
         let driver_set = query.drivers(search, limits).lists;
         let is_one_pass = matches!(driver_set[..], [driver] if query.list(driver).place.whole().is_some());
-        let needs_weights = !query.score.is_weighed() && (!is_one_pass || is_exhaustive(search));
+        let can_wait = is_one_pass && !is_exhaustive(search) || query.is_weighed_on_the_spot(&driver_set);
+        let needs_weights = !(can_wait || may_presume && self.presume(query, search, &driver_set).is_some());
 
         let mut unknown = query.driving_lists();
         let has_choice = unknown.len() > driver_set.len() || !query.are_disjoint(&driver_set) && is_exhaustive(search);
@@ -40,19 +47,26 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// Takes one step to each group of some lists.
     pub(super) async fn measure(&self, query: &mut Compiled, lists: Vec<ListId>) -> Result<(), Error> {
+        let shares = |id: ListId| query.list(id).place.groups().into_iter().map(move |group| (group, id));
+        let shares = BTreeSet::from_iter(lists).into_iter().flat_map(shares).collect();
+        let (lists, fields) = self.ask_for_statistics(query, shares, facts::fields(&query.score)).await?;
+        self.learn(query, &lists, &fields)
+    }
+
+    /// Of some groups' shares of lists, and of some fields, unless there is no group to ask.
+    pub(super) async fn ask_for_statistics(
+        &self,
+        query: &Compiled,
+        shares: Vec<(GroupId, ListId)>,
+        mut fields: Vec<FieldId>,
+    ) -> Result<(Vec<ListStatistics>, Vec<(FieldId, FieldStatistics)>), Error> {
         let mut by_group = BTreeMap::<GroupId, Vec<_>>::new();
-        for id in BTreeSet::from_iter(lists) {
-            let list = query.list(id);
-            list.place
-                .groups()
-                .into_iter()
-                .for_each(|at| by_group.entry(at).or_default().push((id, list.terms.clone())));
-        }
-        let mut fields = BTreeSet::new();
-        query.score.for_each_term(&mut |term| _ = fields.insert(term.field));
+        shares
+            .into_iter()
+            .for_each(|(at, id)| by_group.entry(at).or_default().push((id, query.list(id).terms.clone())));
         let steps = by_group.into_iter().map(|(group, lists)| {
             // Every group has the totals of every field, so only the first is asked for them.
-            let fields = std::mem::take(&mut fields).into_iter().collect();
+            let fields = std::mem::take(&mut fields);
             async move { Ok::<_, Error>((group, self.ask(group, Request::Measure { lists, fields }).await?)) }
         });
         let mut all_lists = Vec::new();
@@ -62,7 +76,7 @@ impl<G: Groups> Searcher<'_, G> {
             all_lists.extend(lists);
             all_fields.extend(fields);
         }
-        self.learn(query, &all_lists, &all_fields)
+        Ok((all_lists, all_fields))
     }
 
     /// Keeps statistics as estimates for later searches.
@@ -95,7 +109,9 @@ impl<G: Groups> Searcher<'_, G> {
         }
         query.documents = fields.iter().map(|(_, totals)| totals.documents).fold(query.documents, u64::max);
         let totals = |field| fields.iter().find(|(id, _)| *id == field).map(|(_, totals)| *totals);
-        query.score.weigh(&|term| sums.get(&term.list).copied().zip(totals(term.field)));
+        let holders = |list: &CompiledList| list.estimate.filter(|_| list.is_measured);
+        query.score.weigh(&|term| holders(&query.lists[term.list.0 as usize]).zip(totals(term.field)));
+        fields.iter().for_each(|(field, totals)| self.estimates.set_documents(self.index.id, *field, totals.documents));
 
         if sums.values().any(|&postings| postings == 0) {
             Shortcut::EmptyList.note();

@@ -35,6 +35,8 @@ pub struct Candidates<'a> {
     pub scores: Values<f64>,
     /// It is empty until they are wanted.
     pub keys: Vec<NormalizedKey>,
+    /// Likewise, their [facts](crate::facts), if the weights are presumed.
+    pub classes: Vec<u128>,
     /// Some columns that have been read together, while the candidates are being counted.
     pub read_ahead: Vec<(Numbers<'a>, Vec<Option<i64>>)>,
 }
@@ -71,6 +73,7 @@ impl<'a> Candidates<'a> {
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
             keys: Vec::new(),
+            classes: Vec::new(),
             read_ahead: Vec::new(),
         }
     }
@@ -174,6 +177,7 @@ impl<'a> Candidates<'a> {
             Values::Each(keep) if keep.contains(&false) => {
                 retain(&mut self.places, keep);
                 retain(&mut self.keys, keep);
+                retain(&mut self.classes, keep);
                 self.seqs.get_mut().into_iter().for_each(|seqs| retain(seqs, keep));
                 self.seq_nos.get_mut().into_iter().flatten().for_each(|seq_nos| retain(seq_nos, keep));
                 self.rows.get_mut().into_iter().for_each(|rows| retain(rows, keep));
@@ -210,6 +214,7 @@ impl<'a> Candidates<'a> {
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
             keys: if self.keys.is_empty() { Vec::new() } else { pick(&self.keys, places) },
+            classes: if self.classes.is_empty() { Vec::new() } else { pick(&self.classes, places) },
             read_ahead: Vec::new(),
             ..*self
         }

@@ -26,6 +26,7 @@ use super::scan::{Cursor, Scans};
 use super::window::{Presence, Tests};
 use super::{Peers, dictionary, ranges, tallies};
 use crate::condition::{Condition, Truth};
+use crate::facts;
 use crate::order::Threshold;
 use crate::score::Score;
 use crate::shortcut::Shortcut;
@@ -80,7 +81,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 /// The count, if every posting is a match and their number tells all that is wanted.
 fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statistics: &ListStatistics) -> Option<u64> {
     // The page is still found by a scan. Whatever else is added to a goal must be known without one, or else turn this off.
-    let Goal { sort: _, after: _, depth: _, aggregations, names_matches } = &*pass.goal;
+    let Goal { sort: _, after: _, depth: _, aggregations, names_matches, presumption: _ } = &*pass.goal;
     let is_one_bucket =
         |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, ..)| is_foregone(counted, part));
     let has_buckets_to_count = !aggregations.iter().all(is_one_bucket);
@@ -318,6 +319,10 @@ impl<'a, P: Peers> Execution<'a, P> {
     fn finish(mut self) -> PassResults {
         self.counters.finish(&mut self.results);
         self.top_k.finish(&mut self.results);
+        if self.pass.goal.presumption.0.is_some() {
+            let totals = |field| (field, dictionary::field_statistics(self.snapshot, field));
+            self.results.facts.0.totals = facts::fields(&self.pass.score).into_iter().map(totals).collect();
+        }
         let work = self.pass.lists.iter().zip(self.work).filter(|&(_, work)| work > 0);
         self.results.cost.work.extend(work.map(|(list, work)| (list.id, self.group, work)));
         self.results
@@ -337,13 +342,17 @@ impl<'a, P: Peers> Execution<'a, P> {
         let last = std::cell::Cell::new(None);
         score.weigh(&|term| {
             let list = self.pass.lists.iter().find(|list| list.id == term.list)?;
-            let documents = postings_of(list, &self.results.statistics)?;
             let known = last.get().filter(|&(field, _)| field == term.field).map(|(_, totals)| totals);
             let totals = known.unwrap_or_else(|| dictionary::field_statistics(self.snapshot, term.field));
             last.set(Some((term.field, totals)));
-            Some((documents, totals))
+            let presumed = || {
+                let holders = &self.pass.goal.presumption.0.as_ref()?.holders;
+                Some(holders.iter().find(|(id, _)| *id == list.id)?.1.min(totals.documents))
+            };
+            Some((postings_of(list, &self.results.statistics).or_else(presumed)?, totals))
         });
         if score.is_weighed() {
+            self.top_k.set_score(score);
             self.pruner.set_score(self.pass, score, self.presence.tests);
         }
     }
@@ -453,12 +462,13 @@ impl<'a, P: Peers> Execution<'a, P> {
             matches.drop_deleted_before(field.column());
         }
         self.score(&mut matches);
-        matches.frequencies.clear();
+        self.top_k.classify(&mut matches);
         matches.keys = evaluate::keys(self.by, &matches);
         let mut share = self.least_share();
         loop {
             let least = self.threshold(Purpose::Rank).least_key(matches.part.seqs().end);
             matches.retain(&Values::Each(matches.keys.iter().map(|&key| key >= least).collect()));
+            self.top_k.drop_outdone(&mut matches);
             if matches.len() <= share.saturating_mul(3) / 2 {
                 return self.collect_ranked(matches);
             }
@@ -513,7 +523,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             return;
         }
         self.score(&mut matches);
-        matches.frequencies.clear();
+        self.top_k.classify(&mut matches);
         // A nominee's key was only a bound.
         matches.keys.clear();
         self.top_k.collect(matches);

@@ -19,7 +19,7 @@ const MAX_KEY_BYTES: usize = 1024;
 /// The key of a pass that counts all of so many postings, if nothing but a posting itself decides what it counts for.
 pub fn key(pass: &Pass, postings: usize) -> Option<Arc<[u8]>> {
     // What bears only on the page is no part of a tally. Whatever else is added to a goal must be spelt out in the key.
-    let Goal { sort: _, after: _, depth: _, aggregations, names_matches } = &*pass.goal;
+    let Goal { sort: _, after: _, depth: _, aggregations, names_matches, presumption: _ } = &*pass.goal;
     let is_exhaustive = pass.count_limit > postings as u64 && !names_matches;
     let is_one_term = pass.lists.iter().any(|list| list.id == pass.driver && list.terms.len() == 1);
     let are_plain = aggregations.iter().all(|it| {

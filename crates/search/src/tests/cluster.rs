@@ -30,6 +30,7 @@ pub struct Cluster {
     /// Shared by the searches of all epochs.
     pub estimates: Estimates,
     pub filters: FilterCache,
+    pub slack: f64,
     /// By group.
     replicas: Vec<[Store; 2]>,
     _maintenance: Vec<Task>,
@@ -85,6 +86,7 @@ impl Cluster {
             index,
             estimates: Estimates::default(),
             filters: FilterCache::new(1 << 20),
+            slack: crate::tuning::presumed::SLACK,
             replicas,
             _maintenance: maintenance,
             history: vec![Collection::new()],
@@ -294,6 +296,8 @@ pub struct Traffic {
     pub moved: usize,
     /// Postings that no bounds of blocks could skip.
     pub scanned: usize,
+    /// The most round trips in a row that any of the gateway's steps took.
+    pub trips_of_a_step: u32,
     /// Documents that were read for phrases.
     pub read: usize,
     /// How often the gateway let other work run.
@@ -349,6 +353,7 @@ impl Groups for Wire<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         let answer = self.call(group, step).await?;
         let mut traffic = self.traffic.lock();
+        traffic.trips_of_a_step = traffic.trips_of_a_step.max(answer.round_trips());
         traffic.moved += answer.candidates_moved() as usize;
         traffic.scanned += answer.postings_scanned() as usize;
         Ok(answer)
@@ -361,6 +366,14 @@ impl Groups for Wire<'_> {
     async fn give_way(&self) -> Result<(), Error> {
         self.traffic.lock().pauses += 1;
         Ok(())
+    }
+
+    fn slack(&self) -> f64 {
+        self.cluster.slack
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.cluster.version
     }
 
     fn limits(&self) -> Limits {

@@ -146,7 +146,7 @@ fn benchmark_reads_no_row() {
 }
 
 #[test]
-fn a_covered_search_takes_one_step_and_one_more_for_each_weight_unless_nothing_matches() {
+fn a_covered_search_takes_one_step_and_beside_it_one_for_each_weight() {
     World::run(1, async |world| {
         let mut cluster = start(&world).await;
         stock(&mut cluster, 0..6000, usual_title).await;
@@ -155,11 +155,12 @@ fn a_covered_search_takes_one_step_and_one_more_for_each_weight_unless_nothing_m
         assert!(groups.len() > 1);
         let query = all(&names);
         check(&cluster, &query).await;
-        let steps = async |search| cluster.check(LIMITS, cluster.latest(), &search).await.1.steps.len();
-        assert_eq!(steps(page(&query, SortBy::Field(PRICE, SortMode::Max))).await, 1);
-        assert_eq!(steps(page(&query, SortBy::Score)).await, groups.len());
-        let hopeless = Bool { filter: vec![Query::NumberRange(PRICE, -9, -1)], ..query };
-        assert_eq!(steps(page(&hopeless, SortBy::Score)).await, 1);
+        let steps = async |search| {
+            let (_, traffic) = cluster.check(LIMITS, cluster.latest(), &search).await;
+            (traffic.steps.len(), traffic.trips_of_a_step)
+        };
+        assert_eq!(steps(page(&query, SortBy::Field(PRICE, SortMode::Max))).await, (1, 1));
+        assert_eq!(steps(page(&query, SortBy::Score)).await, (groups.len(), 1));
     });
 }
 

@@ -11,6 +11,7 @@ mod geo;
 mod marks;
 mod naive;
 mod offers;
+mod presumed;
 mod random;
 mod robustness;
 mod scripts;

@@ -41,10 +41,22 @@ const FEATURES: &[Feature] = &[
     ("a must_not", |it| has(it, |part| matches!(part, Query::Bool(clauses) if !clauses.must_not.is_empty())), &[]),
     ("a range", |it| has(it, |part| matches!(part, Query::NumberRange(..))), &[]),
     ("a slice", |it| has(it, |part| matches!(part, Query::Slots(..))), &[TotalFromStatistics, CountFromDictionary]),
-    ("a field's order", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Field(..))), &[]),
-    ("a script's order", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Script(_))), &[]),
+    (
+        "a field's order",
+        |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Field(..))),
+        &[PresumedWeights, Misweighed],
+    ),
+    (
+        "a script's order",
+        |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Script(_))),
+        &[PresumedWeights, Misweighed],
+    ),
     ("from", |it| it.from > 0, &[]),
-    ("search_after", |it| it.after.is_some(), &[RarerAlternatives, RareWordsDrive, RareWordsProbed, Outscored]),
+    (
+        "search_after",
+        |it| it.after.is_some(),
+        &[RarerAlternatives, RareWordsDrive, RareWordsProbed, Outscored, PresumedWeights, Misweighed],
+    ),
     ("aggregations", |it| !it.aggregations.is_empty(), &[]),
 ];
 
@@ -52,9 +64,17 @@ const FEATURES: &[Feature] = &[
 const FURTHER_FEATURES: &[Feature] = &[
     ("anything", |_| true, &[]),
     ("nested objects", |it| has(it, |part| matches!(part, Query::Nested(_))), &[]),
-    ("an order of objects", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Objects(_))), &[]),
+    (
+        "an order of objects",
+        |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Objects(_))),
+        &[PresumedWeights, Misweighed],
+    ),
     ("an area", |it| has(it, |part| matches!(part, Query::Within(..))), &[TotalFromStatistics]),
-    ("an order of distances", |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Distance(_))), &[]),
+    (
+        "an order of distances",
+        |it| it.sort.iter().any(|key| matches!(key.by, SortBy::Distance(_))),
+        &[PresumedWeights, Misweighed],
+    ),
     ("a slop", |it| has(it, |part| matches!(part, Query::LoosePhrase(loose) if loose.slop > 0)), &[]),
 ];
 
@@ -129,6 +149,7 @@ async fn check_plans(
         wrong_one_in.into_iter().for_each(|one_in| mislead(cluster, random, &own, one_in));
         let others = if random.rng.usize(..4) == 0 { random.limits() } else { Limits::NORMAL };
         let limits = Limits { short_list: random.pick(&[1, 20, 300, 2000]), ..others };
+        cluster.slack = random.pick(&[0.005, 0.3, 0.9]);
         let traffic = cluster.check_against(&expected, limits, epoch, &search).await;
         own.extend(terms(&traffic).take(100).map(|(group, term)| (group, term.clone())));
         census.add(&search, &traffic);

@@ -12,7 +12,7 @@ const COMMONEST: Class = (1 << CLASS_BITS) - 1;
 /// A word that is in one of 256 rows is covered by every other. That takes few bytes, since there are few such words, and
 /// it is among them that a collection which is loaded in some order changes most.
 const COVERED_BY_ALL: Class = COMMONEST - 16;
-/// Gateways choose a driver by lengths that they recall only to within an eighth. Either word's band allows for half of that.
+/// Gateways choose a driver by lengths that may be out of date by an eighth. Either word's band allows for half of that.
 const SLACK: f32 = 1.07;
 const MAX_ERAS: usize = 6;
 

@@ -1,6 +1,7 @@
 //! Collectors turn a pass's matches into its results.
 
 mod aggregate;
+mod contenders;
 mod in_place;
 mod meter;
 mod top_k;

@@ -3,12 +3,15 @@
 //! Building a hit is dear, and most matches that enter the top k are pushed out again. So they compete by their normalized
 //! keys, and only those that are left at the end become hits.
 
+use super::contenders::{Contenders, Slack};
 use super::meter::{Memory, Meter};
 use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
 use crate::nested::{map_records, sort_value};
 use crate::order::{self, NormalizedKey, Threshold, TopHits};
+use crate::score::Score;
 use crate::step::{Goal, Pass, PassResults};
+use crate::tuning::presumed::TIES_PER_SHORT_POSTING;
 use epochal_model::{ColumnId, FieldKind, Hit, Reduction, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
 use smallvec::SmallVec;
 
@@ -30,6 +33,8 @@ pub struct KthBest<'a> {
     ties_go_by_seq_no: bool,
     /// Whether a version may be offered more than once.
     has_duplicates: bool,
+    /// If set, the threshold is lower than the k-th key by this.
+    slack: Option<Slack>,
     /// What it takes to be among them. It rises only now and then, and one that lags is merely lenient.
     pub threshold: Threshold,
     leaders: Vec<(NormalizedKey, Seq)>,
@@ -54,6 +59,7 @@ impl<'a> KthBest<'a> {
             ties_go_by_seq: order::ties_go_by_seq(sort),
             ties_go_by_seq_no: order::ties_go_by_seq_no(sort),
             has_duplicates: true,
+            slack: None,
             threshold: Threshold::NONE,
             leaders: Vec::new(),
             is_exact: false,
@@ -83,7 +89,7 @@ impl<'a> KthBest<'a> {
             let (_, &mut (key, _), _) = self.leaders.select_nth_unstable_by(place - 1, |a, b| b.0.cmp(&a.0));
             self.last_asked = Some((place, self.entered, key));
         }
-        self.last_asked.map(|(.., key)| key)
+        self.last_asked.map(|(.., key)| self.slack.map_or(key, |slack| slack.lower(key)))
     }
 
     /// Takes candidates with their keys. Those below `floor` are of no interest, whatever their place here.
@@ -145,7 +151,10 @@ impl<'a> KthBest<'a> {
         }
         self.leaders.truncate(self.k);
         if let Some(&(key, seq)) = self.leaders.get(self.k - 1) {
-            self.threshold = self.threshold.max(Threshold { key, seq: if self.ties_go_by_seq { seq } else { 0 } });
+            self.threshold = self.threshold.max(match self.slack {
+                Some(slack) => Threshold { key: slack.lower(key), seq: 0 },
+                None => Threshold { key, seq: if self.ties_go_by_seq { seq } else { 0 } },
+            });
         }
     }
 
@@ -170,6 +179,8 @@ pub struct TopK<'a> {
     /// The highest key of any match, even one before `search_after`.
     best_key: Option<NormalizedKey>,
     hits: TopHits<'a>,
+    /// Set if the weights are presumed.
+    contenders: Option<Contenders>,
     meter: Meter<'a>,
 }
 
@@ -189,12 +200,34 @@ impl<'a> TopK<'a> {
             best: KthBest { ceiling_seq, ..KthBest::new(goal.depth, by, &goal.sort, ceiling) },
             best_key: None,
             hits: TopHits::new(&goal.sort, goal.depth),
+            contenders: goal.presumption.0.as_ref().filter(|_| goal.depth > 0).map(|_| {
+                Contenders::new(&pass.score, goal.depth, TIES_PER_SHORT_POSTING * pass.limits.short_list as usize)
+            }),
             meter: memory.meter(),
         }
     }
 
+    /// Is told the score once it has its weights, before any match is.
+    pub fn set_score(&mut self, score: &Score) {
+        self.best.slack = self.goal.presumption.0.as_ref().map(|presumption| Slack::new(presumption, score));
+    }
+
     pub fn threshold(&self) -> Threshold {
-        self.best.threshold.max(self.floor)
+        match &self.contenders {
+            Some(contenders) if contenders.has_given_up => Threshold { key: NormalizedKey::MAX, seq: Seq::MAX },
+            _ => self.best.threshold.max(self.floor),
+        }
+    }
+
+    /// Takes what it still needs of the frequencies of some matches, and drops those.
+    pub fn classify(&mut self, matches: &mut Candidates<'a>) {
+        self.contenders.iter_mut().for_each(|contenders| contenders.classify(matches));
+        matches.frequencies.clear();
+    }
+
+    /// See [`Contenders::drop_outdone`].
+    pub fn drop_outdone(&mut self, matches: &mut Candidates<'a>) {
+        self.contenders.iter_mut().for_each(|contenders| contenders.drop_outdone(matches));
     }
 
     /// The same, brought up to date with every match so far.
@@ -246,13 +279,37 @@ impl<'a> TopK<'a> {
             matches.keys = evaluate::keys(self.by, &matches);
         }
         self.best_key = self.best_key.max(matches.keys.iter().max().copied());
+        let least = self.threshold();
+        if let Some(contenders) = &mut self.contenders {
+            matches.retain(&Values::Each(matches.keys.iter().map(|&key| key >= least.key).collect()));
+            matches.retain(&contenders.admit(&matches.classes, self.best.tie_breakers(&matches)));
+        }
         self.best.offer(matches, self.floor);
         if self.best.held.saturating_sub(self.goal.depth) > MAX_SPARE_ENTRANTS {
-            self.build_hits();
+            match &mut self.contenders {
+                Some(contenders) => contenders.has_given_up = true,
+                None => self.build_hits(),
+            }
+        }
+    }
+
+    /// Gives all that are left, in no order.
+    fn finish_contenders(mut self, mut contenders: Contenders, results: &mut PassResults) {
+        results.facts.0.are_lacking = contenders.has_given_up;
+        contenders.settle();
+        for mut matches in self.best.take(self.floor).into_iter().filter(|_| !contenders.has_given_up) {
+            let tie_breakers = self.best.tie_breakers(&matches).iter().copied();
+            matches.retain(&contenders.are_above_floors(&matches.classes, tie_breakers));
+            self.meter.add(matches.len() * (size_of::<Hit>() + size_of::<u128>()));
+            results.hits.extend(hits(&self.goal.sort, &matches, &self.meter));
+            results.facts.0.of_hits.extend(matches.classes.iter().map(|&class| (class as u64, (class >> 64) as u64)));
         }
     }
 
     pub fn finish(mut self, results: &mut PassResults) {
+        if let Some(contenders) = self.contenders.take() {
+            return self.finish_contenders(contenders, results);
+        }
         self.build_hits();
         let best_score = self.best_key.filter(|_| order::is_led_by_score(&self.goal.sort));
         results.max_score = best_score.map(|key| number::to_f64(key as i64) as f32);
