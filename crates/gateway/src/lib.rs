@@ -11,6 +11,7 @@ mod admission;
 pub mod applier;
 mod heat;
 mod jobs;
+mod lengths;
 mod patterns;
 mod punctual;
 mod read;
@@ -54,7 +55,6 @@ use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime, Pool, WallTime};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_routes::Routes;
-use epochal_search::Estimates;
 use parking_lot::Mutex;
 use read::joint_fetch::JointFetches;
 use read::renewal::Renewal;
@@ -83,7 +83,7 @@ struct Shared {
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
     refused_openings: tokio::sync::Semaphore,
-    estimates: Estimates,
+    lengths: Arc<lengths::Lengths>,
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
@@ -109,6 +109,7 @@ impl Gateway {
     /// Starts a gateway, which runs for as long as its process does.
     pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>, pool: &Arc<Pool>) -> Gateway {
         let relay = Relay::new(host, rpc, coordinator);
+        let name = host.random();
         let shared = Arc::new(Shared {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -118,7 +119,7 @@ impl Gateway {
             relay,
             refused_openings: tokio::sync::Semaphore::new(admin::MAX_REFUSED_OPENINGS),
             queue: write::Queue::new(host.memory()),
-            estimates: Estimates::default(),
+            lengths: lengths::Lengths::start(rpc, name),
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),
@@ -135,7 +136,7 @@ impl Gateway {
             kept_status: Default::default(),
             usages: Survey::default(),
             http_addresses: Survey::default(),
-            name: host.random(),
+            name,
             ids_made: AtomicU64::new(0),
         });
         let gateway = Gateway(shared, None, None, None);
@@ -143,6 +144,7 @@ impl Gateway {
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(stalls::watch(gateway.0.clone())).detach();
         write::start_forming_batches(&gateway.0);
+        host.spawn(gateway.0.clone().share_lengths()).detach();
         gateway
     }
 

@@ -15,7 +15,7 @@ impl Reader {
             self.check_revealed(index)?;
             self.gateway.work.note_filters(index, &search.query);
             let groups = IndexAtEpoch::new(self, index, Some(search));
-            let found = epochal_search::search(&groups, &self.gateway.estimates, index, search).await;
+            let found = epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search).await;
             self.keep(found.map_err(|error| self.without_secrets(error))?)
         })
     }
@@ -32,7 +32,7 @@ impl Reader {
             let search = &*self.within_sight(index, search)?;
             self.check_revealed(index)?;
             let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
-            self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+            self.keep(epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search).await?)
         })
     }
 
@@ -45,7 +45,7 @@ impl Reader {
     ) -> BoxFuture<'a, Result<Query, Error>> {
         Box::pin(async move {
             let groups = IndexAtEpoch::new(self, index, None);
-            let estimates = &self.gateway.estimates;
+            let estimates = self.gateway.lengths.estimates();
             let filter = self.filter_of_key(index)?;
             let filters = filter.as_slice();
             match profile {
@@ -66,7 +66,8 @@ impl Reader {
         Box::pin(async move {
             self.check_revealed(index)?;
             let groups = IndexAtEpoch::new(self, index, None);
-            let share = epochal_search::scoring_statistics(&groups, &self.gateway.estimates, index, queries).await?;
+            let share =
+                epochal_search::scoring_statistics(&groups, self.gateway.lengths.estimates(), index, queries).await?;
             self.account().charge(share.bytes()).map(|()| share)
         })
     }
@@ -81,7 +82,7 @@ impl Reader {
         Box::pin(async move {
             self.require_all_documents("a correction of spelling")?;
             let groups = IndexAtEpoch::new(self, index, None);
-            let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
+            let spellings = epochal_search::spellings(&groups, self.gateway.lengths.estimates(), index, fuzzy).await?;
             self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
             Ok(spellings)
         })
@@ -99,7 +100,7 @@ impl Reader {
             self.require_all_documents("the frequency of a word")?;
             epochal_search::frequencies(
                 &IndexAtEpoch::new(self, index, None),
-                &self.gateway.estimates,
+                self.gateway.lengths.estimates(),
                 index,
                 field,
                 words,
@@ -119,7 +120,8 @@ impl Reader {
         Box::pin(async move {
             let (groups, wanted) = (IndexAtEpoch::new(self, index, None), epochal_search::Frequency::OfDocuments);
             let counts =
-                epochal_search::frequencies(&groups, &self.gateway.estimates, index, field, &words, wanted).await?;
+                epochal_search::frequencies(&groups, self.gateway.lengths.estimates(), index, field, &words, wanted)
+                    .await?;
             Ok(words.into_iter().zip(counts).filter(|(_, count)| *count > 0).map(|(word, _)| word).collect())
         })
     }
@@ -132,8 +134,13 @@ impl Reader {
     ) -> BoxFuture<'a, Result<u64, Error>> {
         Box::pin(async move {
             self.require_all_documents("the length of a field")?;
-            epochal_search::field_length(&IndexAtEpoch::new(self, index, None), &self.gateway.estimates, index, field)
-                .await
+            epochal_search::field_length(
+                &IndexAtEpoch::new(self, index, None),
+                self.gateway.lengths.estimates(),
+                index,
+                field,
+            )
+            .await
         })
     }
 
@@ -143,6 +150,6 @@ impl Reader {
 
     pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
         let groups = IndexAtEpoch::new(self, index, None);
-        epochal_search::holders(&groups, &self.gateway.estimates, index, term, below, most).await
+        epochal_search::holders(&groups, self.gateway.lengths.estimates(), index, term, below, most).await
     }
 }
