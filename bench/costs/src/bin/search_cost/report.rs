@@ -121,6 +121,10 @@ impl Results {
             all.mean(|cost| cost.work.bytes as f64),
             messages.iter().sum::<u64>() as f64 / messages.len() as f64,
         );
+        let [two, three, four] = [2, 3, 4].map(|trips| all.percent_within(trips));
+        println!(
+            "Round trips in a row, with the fetch: {two:.1}% take two, {three:.1}% up to three, {four:.1}% up to four"
+        );
         if run.shop.is_some() {
             let walks = all.mean(|cost| micros(cost.walks));
             let documents = all.mean(|cost| cost.share * cost.work.documents as f64);
@@ -145,7 +149,8 @@ impl Results {
                 cost;
             let (class, kind) = (cost.class, searches::kind(market, &search).to_string_lossy());
             let costs = format!("{:.0}\t{postings_scanned}\t{candidates_moved}\t{rows_read}\t{bytes}", cost.micros());
-            format!("{number}\t{hash:x}\t{class}\t{kind}\t{share}\t{costs}\t{plans}\t{search:?}\n")
+            let messages = cost.messages.unwrap_or(0);
+            format!("{number}\t{hash:x}\t{class}\t{kind}\t{share}\t{costs}\t{messages}\t{plans}\t{search:?}\n")
         };
         self.searches.iter().map(line).collect()
     }
@@ -157,11 +162,11 @@ impl Results {
             let topic = searches::has_topic_tag(run.market, &search).then_some("with a topic tag");
             topic.into_iter().chain([cost.class]).for_each(|it| classes.entry(it).or_default().0.push(cost));
         }
-        println!("CPU, us              % CPU%   mean   p50    p99  p99.9 local%  moved  scanned   rows");
+        println!("CPU, us              % CPU%   mean   p50    p99  p99.9 local%  moved  scanned   rows  two% four%");
         for (name, class) in classes.iter().chain([(&"ALL", all)]) {
             let [p50, p99, p999] = class.percentiles([0.5, 0.99, 0.999]);
             println!(
-                "{name:17} {:4.1} {:4.0} {:6.0} {p50:5.0} {p99:6.0} {p999:6.0} {:6.1} {:6.0} {:8.0} {:6.0}",
+                "{name:17} {:4.1} {:4.0} {:6.0} {p50:5.0} {p99:6.0} {p999:6.0} {:6.1} {:6.0} {:8.0} {:6.0} {:5.1} {:5.1}",
                 100.0 * class.weight() / all.weight(),
                 100.0 * class.sum(Cost::micros) / all.sum(Cost::micros),
                 class.mean(Cost::micros),
@@ -169,6 +174,8 @@ impl Results {
                 class.mean(|cost| cost.work.candidates_moved as f64),
                 class.mean(|cost| cost.work.postings_scanned as f64),
                 class.mean(|cost| cost.work.rows_read as f64),
+                class.percent_within(2),
+                class.percent_within(4),
             );
         }
     }
@@ -274,6 +281,13 @@ impl Class<'_> {
 
     fn mean(&self, figure: impl Fn(&Cost) -> f64) -> f64 {
         self.sum(figure) / self.weight()
+    }
+
+    /// The share of those whose messages are known that take no more round trips, with one for the fetch.
+    fn percent_within(&self, trips: u64) -> f64 {
+        let within =
+            |most: u64| self.sum(|cost| if cost.messages.is_some_and(|it| it / 2 < most) { cost.share } else { 0.0 });
+        100.0 * within(trips) / within(u64::MAX)
     }
 
     /// Of the CPU of whole searches.
