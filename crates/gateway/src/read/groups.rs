@@ -61,7 +61,7 @@ impl Groups for IndexAtEpoch<'_> {
                 false => Hedge::Soon,
             };
             self.reader.attempt.needs.groups.store(true, Relaxed);
-            let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
+            let reply = timeline.beside_others(self.reader.gateway.routes.run_step(&mut request, hedge)).await;
             let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
             timeline.add_work(work);
             self.reader.gateway.work.note_step(self.index, group, &timing);

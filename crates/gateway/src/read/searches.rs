@@ -15,7 +15,8 @@ impl Reader {
             self.check_revealed(index)?;
             self.gateway.work.note_filters(index, &search.query);
             let groups = IndexAtEpoch::new(self, index, Some(search));
-            let found = epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search).await;
+            let found = epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search);
+            let found = self.attempt.timeline.run(found).await;
             self.keep(found.map_err(|error| self.without_secrets(error))?)
         })
     }

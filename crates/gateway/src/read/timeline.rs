@@ -4,7 +4,9 @@ use epochal_model::Epoch;
 use epochal_routes::{Phase, Timing};
 use epochal_search::Plan;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// A search that takes longer is *slow*.
@@ -73,6 +75,8 @@ pub(crate) struct Timeline {
     epoch: Epoch,
     began: Instant,
     state: Mutex<State>,
+    /// Set by a step that [stands back](Self::beside_others).
+    is_standing_back: AtomicBool,
 }
 
 #[derive(Default)]
@@ -95,7 +99,7 @@ impl Timeline {
     /// For a read that began a while ago, and has waited for its epoch since.
     pub fn new(recorder: &Arc<Recorder>, epoch: Epoch, began: Instant) -> Timeline {
         let state = State { timing: Timing::default().fill(Phase::Watermark, began.elapsed()), ..State::default() };
-        Timeline { recorder: recorder.clone(), epoch, began, state: Mutex::new(state) }
+        Timeline { recorder: recorder.clone(), epoch, began, state: Mutex::new(state), is_standing_back: false.into() }
     }
 
     /// Waits for something that is all one phase.
@@ -111,6 +115,40 @@ impl Timeline {
         let mut state = self.state.lock();
         state.is_search = true;
         state.call_start()
+    }
+
+    /// Waits for a step. One that this node answers on the spot stands back once, until those that go beside it have begun. They
+    /// would otherwise seem to have waited for it, and the count of round trips would depend on where the replicas are.
+    pub async fn beside_others<T>(&self, step: impl Future<Output = T>) -> T {
+        let (mut step, mut has_waited, mut early) = (pin!(step), false, None);
+        let poll = |cx: &mut std::task::Context| match early.take().map_or_else(|| step.as_mut().poll(cx), Poll::Ready)
+        {
+            Poll::Ready(reply) if has_waited => Poll::Ready(reply),
+            polled => {
+                has_waited = true;
+                if let Poll::Ready(reply) = polled {
+                    early = Some(reply);
+                    self.is_standing_back.store(true, Relaxed);
+                    cx.waker().wake_by_ref();
+                }
+                Poll::Pending
+            }
+        };
+        poll_fn(poll).await
+    }
+
+    /// Runs a search, and lets a step that has stood back go on without waiting for the task's next turn.
+    pub async fn run<T>(&self, search: impl Future<Output = T>) -> T {
+        let mut search = pin!(search);
+        poll_fn(|cx| {
+            loop {
+                let polled = search.as_mut().poll(cx);
+                if polled.is_ready() || !self.is_standing_back.swap(false, Relaxed) {
+                    return polled;
+                }
+            }
+        })
+        .await
     }
 
     /// A call has just ended, so the critical path leads through it, and through none that ran beside it.
@@ -217,5 +255,22 @@ fn of_calls_side_by_side_only_the_last_counts_and_only_searches_are_added_up() {
         assert_eq!((round_trips.sum, &round_trips.at_most[..4]), (3, &[0, 0, 1, 1][..]));
         assert_eq!([all.searches, slow.searches], [1, 1]);
         assert_eq!(all.phases.iter().sum::<Duration>(), Duration::from_millis(66));
+    });
+}
+
+#[test]
+fn steps_that_are_answered_on_the_spot_are_in_a_row_only_if_one_waits_for_another() {
+    use futures::{FutureExt, future::join};
+
+    epochal_platform::sim::World::run(0, |_| async move {
+        let timeline = Timeline::new(&Arc::default(), Epoch(1), Instant::now());
+        let step = async || {
+            let start = timeline.begin_step();
+            timeline.beside_others(async {}).await;
+            timeline.extend(start, Timing::default(), 1);
+        };
+        let search = join(step(), step()).then(|_| step());
+        assert!(timeline.run(search).now_or_never().is_some());
+        assert_eq!(timeline.round_trips(), 2);
     });
 }
