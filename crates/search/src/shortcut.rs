@@ -41,7 +41,7 @@ shortcuts! {
     /// A pass is dropped, or only counts. The best scores must come first, and its bound must be below a true hit's.
     Outscored,
     /// Passes go by recalled lengths, and the gateway scores their hits anew. Facts must be all that the score depends on, the
-    /// newest must win ties, and no weight may turn out to be off by more than the slack.
+    /// newest must win ties, and in a pass that fills its page no weight may be off by more than the slack.
     PresumedWeights,
     /// Such passes are thrown away, and the search is planned anew with the true weights.
     Misweighed,

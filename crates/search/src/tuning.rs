@@ -45,6 +45,9 @@ pub mod stages {
 pub mod presumed {
     /// The share by which any two weights may be off, against each other. A word may then be some 3% commoner than was recalled.
     pub const SLACK: f64 = 0.005;
+    /// A rare word's length changes by about its square root, so the slack is at least this over the root of the shortest, up to a limit.
+    pub const SLACK_AT_ONE: f64 = 0.4;
+    pub const MAX_SLACK: f64 = 0.04;
     /// A deeper page takes longer than a round trip.
     pub const MAX_DEPTH: usize = 1000;
     /// So many ties are dropped one by one in the time that a short list takes for a posting, and a pass gives up after that list's worth.

@@ -8,6 +8,7 @@ use crate::buckets::Buckets;
 use crate::facts;
 use crate::limits::share_of_limit;
 use crate::order::TopHits;
+use crate::score::Score;
 use crate::shortcut::Shortcut;
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
 use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
@@ -85,7 +86,8 @@ impl<G: Groups> Searcher<'_, G> {
         let scores = Vec::from_iter(passes.iter().map(|(_, pass)| pass.score.clone()));
         let asking =
             self.ask_for_statistics(plan.query, plan.query.left_to_measure(&passes), facts::fields(&plan.query.score));
-        let (replies, (lists, totals)) = try_join(self.send_all(passes, &progress.account), asking).await?;
+        // A pass that this node has a replica for runs on the spot, so the questions leave first.
+        let ((lists, totals), replies) = try_join(asking, self.send_all(passes, &progress.account)).await?;
 
         let (mut measured, mut all, mut has_run) = (Measurements::default(), Vec::new(), true);
         measured.add(&lists, &totals);
@@ -103,8 +105,11 @@ impl<G: Groups> Searcher<'_, G> {
             }
         }
         let weighed = self.weighed_by(plan.query, &measured)?;
-        let is_lacking = all.iter().any(|(_, results)| results.facts.0.are_lacking);
-        if !has_run || is_lacking || !presumed.holds(plan, &weighed, &measured) {
+        let is_right = |((group, results), score): (&(GroupId, Box<PassResults>), &Score)| {
+            let has_every_match = results.hits.len() < plan.depth();
+            !results.facts.0.are_lacking && (has_every_match || presumed.holds((*group, score), &weighed, &measured))
+        };
+        if !(has_run && measured.suffice(&weighed, &plan.query.score) && all.iter().zip(&scores).all(is_right)) {
             Shortcut::Misweighed.note_if(|| has_run);
             return Ok(Err(Outcome::Measured(weighed.into(), has_run)));
         }

@@ -11,17 +11,17 @@
 //! ```
 //!
 //! If no weight is off by more than the slack, against any other, then no match that a pass has left out can overtake those of its
-//! page. Otherwise the passes are run again, by which time the weights are known.
+//! page. Nor can any if the page is not full. Otherwise the passes are run again, by which time the weights are known.
 
 use super::compile::Compiled;
-use super::plan::{Plan, is_exhaustive};
+use super::plan::is_exhaustive;
 use super::{Groups, Searcher};
 use crate::condition::ListId;
 use crate::facts::Layout;
 use crate::order;
 use crate::score::{FieldStatistics, Score};
 use crate::step::{ListStatistics, Pass, PassResults, Presumption, unexpected};
-use crate::tuning::presumed::MAX_DEPTH;
+use crate::tuning::presumed::{MAX_DEPTH, MAX_SLACK, SLACK_AT_ONE};
 use epochal_compat::ClusterVersion;
 use epochal_model::{Error, FieldId, GroupId, Search, Value};
 use foldhash::HashMap;
@@ -104,23 +104,24 @@ impl<G: Groups> Searcher<'_, G> {
             && Layout::suits(&query.score)
             && drivers.iter().all(|&driver| query.list(driver).terms.len() == 1);
         (is_right && query.gains_by_presuming(search, drivers)).then_some(())?;
-        let (mut holders, mut documents) = (Some(Vec::new()), Some(0));
+        let (mut holders, mut unknown, mut is_any_weighed, mut documents) = (Vec::new(), 0, false, Some(0));
         query.score.for_each_term(&mut |term| {
-            // The terms of a field share their norms, so all must be weighed by the same totals.
-            match query.list(term.list).estimate {
-                _ if term.mean_length.is_some() => holders = None,
-                _ if query.is_beside(term.list, drivers) => {}
-                Some(estimate) => holders.iter_mut().for_each(|holders| holders.push((term.list, estimate))),
-                None => holders = None,
+            is_any_weighed |= term.mean_length.is_some();
+            if !query.is_beside(term.list, drivers) {
+                // A word that no gateway has met is most likely rare. Of several, nobody could tell which to drive first.
+                let estimate = query.list(term.list).estimate;
+                unknown += usize::from(estimate.is_none());
+                holders.push((term.list, estimate.unwrap_or(1)));
             }
             if drivers.len() > 1 {
                 documents = documents.zip(self.estimates.documents(self.index.id, term.field)).map(|(a, b)| a.max(b));
             }
         });
-        Some(Presumed {
-            presumption: Presumption { holders: holders?, slack: self.groups.slack() },
-            documents: documents?,
-        })
+        // The terms of a field share their norms, so all must be weighed by the same totals.
+        (!is_any_weighed && unknown <= 1).then_some(())?;
+        let rarest = holders.iter().map(|&(_, holders)| holders).min()?;
+        let slack = self.groups.slack().max((SLACK_AT_ONE / (rarest.max(1) as f64).sqrt()).min(MAX_SLACK));
+        Some(Presumed { presumption: Presumption { holders, slack }, documents: documents? })
     }
 
     /// The query with its true weights, as far as they have been found out.
@@ -147,24 +148,31 @@ impl Presumed {
         self.presumption.holders.iter().find(|(id, _)| *id == list).map(|&(_, holders)| holders)
     }
 
-    /// Whether it was near enough to the truth.
-    pub(super) fn holds(&self, plan: &Plan, weighed: &Compiled, measured: &Measurements) -> bool {
-        // A group takes the true length of any list that it has, and a constant is never off.
-        let (mut lowest, mut highest, mut is_known) = (1.0f64, 1.0f64, true);
-        plan.query.score.for_each_term(&mut |term| match measured.of(weighed, term.list, term.field) {
-            Some((holders, totals)) => {
-                let presumed = self.holders(term.list).map_or(holders, |presumed| presumed.min(totals.documents));
-                let [rarity, presumed] = [holders, presumed].map(|it| totals.weight(it, term.similarity.0).rarity);
+    /// Whether it was near enough to the truth for the pass with this score, in this group.
+    pub(super) fn holds(&self, (group, score): (GroupId, &Score), weighed: &Compiled, measured: &Measurements) -> bool {
+        // A constant is never off, and a group takes the true length of any list that it has.
+        let (mut lowest, mut highest) = (1.0f64, 1.0f64);
+        score.for_each_term(&mut |term| {
+            let presumed = self.holders(term.list).filter(|_| weighed.list(term.list).place.whole() != Some(group));
+            if let Some((presumed, (holders, totals))) = presumed.zip(measured.of(weighed, term.list, term.field)) {
+                let both = [holders, presumed.min(totals.documents)];
+                let [rarity, presumed] = both.map(|it| totals.weight(it, term.similarity.0).rarity);
                 let ratio = if rarity == presumed { 1.0 } else { f64::from(rarity) / f64::from(presumed) };
                 (lowest, highest) = (lowest.min(ratio), highest.max(ratio));
             }
-            None => is_known = false,
         });
-        is_known && highest * (1.0 - self.presumption.slack) <= lowest
+        highest * (1.0 - self.presumption.slack) <= lowest
     }
 }
 
 impl Measurements {
+    /// Whether they have all the statistics of a score.
+    pub(super) fn suffice(&self, weighed: &Compiled, score: &Score) -> bool {
+        let mut suffice = true;
+        score.for_each_term(&mut |term| suffice &= self.of(weighed, term.list, term.field).is_some());
+        suffice
+    }
+
     fn of(&self, weighed: &Compiled, list: ListId, field: FieldId) -> Option<(u64, FieldStatistics)> {
         let list = weighed.list(list);
         Some((list.estimate.filter(|_| list.is_measured)?, self.totals.iter().find(|(id, _)| *id == field)?.1))
