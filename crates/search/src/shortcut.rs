@@ -77,6 +77,8 @@ shortcuts! {
     CopiedList,
     /// A part of the driver is left out. The copy of a list that every match is in must cover the part's seqs, and have none of them.
     PartRuledOut,
+    /// Likewise, all of a window but the few postings that such a copy has.
+    CopyLeads,
     /// A mark in the rows stands for a list. The index must say that every version has been marked.
     Mark,
 }

@@ -59,6 +59,8 @@ pub struct CompiledList {
     pub keywords: Option<(FieldId, Vec<String>)>,
     /// Set if it is of one split term, and this tells just who is in it.
     pub mark: Option<Mark>,
+    /// Whether it is of a keyword that so many searches filter on that the nodes have copies of it.
+    pub is_hot: bool,
     /// The text whose signatures its postings carry.
     pub signed_text: Option<FieldId>,
     /// About how many live postings it has, if any search has measured it lately.
@@ -85,6 +87,7 @@ impl CompiledList {
             piece_of: None,
             keywords: None,
             mark: None,
+            is_hot: false,
             signed_text: None,
             estimate: None,
             is_measured: false,

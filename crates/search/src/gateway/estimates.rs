@@ -3,7 +3,7 @@
 use epochal_model::{FieldId, GroupId, IndexId, Term};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A term may have any slot of one bucket, which is a line of the processor's cache.
@@ -19,6 +19,11 @@ const MIN_TOLD: u64 = 16;
 /// One term in so many pushes a random one out of a full bucket, and not the rarest, so that no dead index stays for ever.
 const RANDOM_EVICTIONS: u64 = 16;
 const MAX_NEWS: usize = 32 << 10;
+/// After so many searches, the count of each filter's uses is halved.
+const SEARCHES_REMEMBERED: u32 = 1024;
+/// A filter with such a count is in about one search of 16, so every node that meets it has a copy of its list.
+const HOT_USES: u32 = 96;
+const FILTER_SLOTS: usize = 1024;
 
 /// About how many documents have each of the terms that searches have named lately.
 ///
@@ -27,6 +32,9 @@ const MAX_NEWS: usize = 32 << 10;
 pub struct Estimates {
     slots: Box<[AtomicU64]>,
     news: Mutex<News>,
+    /// How often filters have been used lately, by their hashes, and how many searches there have been.
+    uses: [AtomicU32; FILTER_SLOTS],
+    searches: AtomicU32,
 }
 
 /// The latest entries that were new, or far from the ones before.
@@ -39,7 +47,8 @@ struct News {
 
 impl Default for Estimates {
     fn default() -> Estimates {
-        Estimates { slots: (0..BUCKETS * WAYS).map(|_| AtomicU64::new(0)).collect(), news: Mutex::default() }
+        let slots = (0..BUCKETS * WAYS).map(|_| AtomicU64::new(0)).collect();
+        Estimates { slots, news: Mutex::default(), uses: [const { AtomicU32::new(0) }; _], searches: 0.into() }
     }
 }
 
@@ -63,6 +72,14 @@ impl Estimates {
 
     pub(crate) fn set_documents(&self, index: IndexId, field: FieldId, count: u64) {
         self.set(index, GroupId(0), &Term::field_documents(field), count);
+    }
+
+    /// Takes note of a search. Gives a way to note each of its filters, which tells whether that is hot.
+    pub(crate) fn note_search(&self, index: IndexId) -> impl Fn(&Term) -> bool {
+        if self.searches.fetch_add(1, Relaxed).is_multiple_of(SEARCHES_REMEMBERED) {
+            self.uses.iter().for_each(|uses| uses.store(uses.load(Relaxed) / 2, Relaxed));
+        }
+        move |term| self.uses[key(index, GroupId(0), term) as usize % FILTER_SLOTS].fetch_add(1, Relaxed) >= HOT_USES
     }
 
     /// How many entries have been news so far, and those of them from a number on, as far as they are still known.

@@ -203,6 +203,7 @@ impl<G: Groups> Searcher<'_, G> {
     /// Answers a search that needs no rewriting, among some versions.
     async fn run(&self, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         let mut query = self.compile(search).await?;
+        self.note_filters(&mut query);
         let limits = self.groups.limits();
         let page = || Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
         if query.is_cheaper_apart(search, limits) {

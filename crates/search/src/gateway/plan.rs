@@ -36,6 +36,9 @@ const MAX_JOINED_LISTS: usize = 64;
 /// Each pass that scores its matches and counts them all is probed for in the earlier ones' lists too.
 const MAX_DRIVERS_TOGETHER: usize = 4;
 
+/// It is above that of any list that covers its search.
+const COST_OF_A_HOT_DRIVER: u64 = 1 << 36;
+
 /// How a search is to be run.
 pub struct Plan<'a> {
     pub(super) index: &'a Index,
@@ -483,7 +486,10 @@ impl Compiled {
     /// What driving by a list would cost if it had so many postings.
     fn cost_at_length(&self, list: &CompiledList, mut postings: u64, limits: Limits) -> u64 {
         let short = u64::from(limits.short_list);
-        if list.signed_text.is_none() && list.keywords.is_none() {
+        if list.is_hot && postings > short / 2 {
+            // All of its searches would go to one group, and probe. Any other driver's node has a copy, and reads only what that allows.
+            return postings.saturating_add(COST_OF_A_HOT_DRIVER);
+        } else if list.signed_text.is_none() && list.keywords.is_none() {
             // Without signatures, its candidates can be neither ruled out nor scored before they are probed for. And the
             // longer it is, the more of another driver's candidates are in it, so the fewer of those need to be.
             let handicap = if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP };

@@ -12,6 +12,8 @@ use epochal_model::{Error, FieldId, GroupId, Search};
 use futures::future::try_join_all;
 use std::collections::{BTreeMap, BTreeSet};
 
+const MAX_NOTED_LISTS: usize = 32;
+
 impl<G: Groups> Searcher<'_, G> {
     /// Mostly nothing is needed: drivers are chosen by estimates, and weights are presumed, or fetched by a single pass with its probes.
     pub(super) async fn measure_if_needed(
@@ -77,6 +79,16 @@ impl<G: Groups> Searcher<'_, G> {
             all_fields.extend(fields);
         }
         Ok((all_lists, all_fields))
+    }
+
+    /// Finds the lists that are [hot](CompiledList::is_hot). A search of very many counts for none.
+    pub(super) fn note_filters(&self, query: &mut Compiled) {
+        let is_hot = self.estimates.note_search(self.index.id);
+        let are_few = query.lists.len() <= MAX_NOTED_LISTS;
+        for list in query.lists.iter_mut().filter(|it| are_few && it.signed_text.is_none() && it.keywords.is_none()) {
+            list.is_hot =
+                matches!(&list.terms[..], [term] if list.field.is_some() && list.mark.is_none() && is_hot(term));
+        }
     }
 
     /// Keeps statistics as estimates for later searches.

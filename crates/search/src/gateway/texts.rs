@@ -70,6 +70,7 @@ impl Compiled {
     pub(super) fn learn_from(&mut self, other: &Compiled) {
         let mut empty = Vec::new();
         for (id, list) in (0..).map(ListId).zip(&mut self.lists).take(MAX_LISTS) {
+            list.is_hot = other.lists.iter().take(MAX_LISTS).any(|it| it.is_hot && are_of_one_word(it, list));
             let mut measured = other.lists.iter().take(MAX_LISTS).filter(|it| it.is_measured);
             if let Some(same) = measured.find(|it| are_of_one_word(it, list)) {
                 (list.estimate, list.is_measured) = (same.estimate, true);

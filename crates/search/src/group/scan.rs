@@ -480,6 +480,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             selected.add_places(places.start.max(blocks.start * BLOCK)..places.end.min(blocks.end * BLOCK))
         });
         self.add_work(self.driver, 4 + selected.blocks().len() as u64 / 8);
+        selected = self
+            .scans
+            .tests
+            .required_copies()
+            .fold(selected, |left, copy| copy.narrow(&list.sieve, left, self.pass.limits));
         match self.pass.condition.possible_seqs() {
             Some(seqs) => list.sieve.among(seqs, &selected),
             None => selected,

@@ -85,10 +85,14 @@ impl<'a> Tests<'a> {
         Tests { lists, words }
     }
 
+    /// Those of the lists that every match is in.
+    pub fn required_copies(&self) -> impl Iterator<Item = &CachedList> {
+        self.lists.iter().filter(|test| test.is_required).filter_map(|test| test.cached.as_ref())
+    }
+
     /// Whether the copy of a required list shows that a part has no match, as it does of all but the newest for a new tag.
     pub fn rule_out(&self, part: Part) -> bool {
-        let mut copies = self.lists.iter().filter(|test| test.is_required).filter_map(|test| test.cached.as_ref());
-        let is_ruled_out = copies.any(|copy| copy.has_none_of(&part.seqs()));
+        let is_ruled_out = self.required_copies().any(|copy| copy.has_none_of(&part.seqs()));
         Shortcut::PartRuledOut.note_if(|| is_ruled_out);
         is_ruled_out
     }

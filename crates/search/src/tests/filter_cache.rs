@@ -105,6 +105,26 @@ fn a_filter_on_a_new_tag_scans_only_the_versions_since_it_came() {
 }
 
 #[test]
+fn a_hot_filter_stops_driving_and_its_copy_leads_a_far_longer_list() {
+    World::run(1, async |world| {
+        let fields = vec![field(0, FieldKind::Keyword, true, false), field(1, FieldKind::Text, true, false)];
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 24, 24, 20_000).await;
+        let words = |word: &str, is_there: bool| Vec::from_iter(is_there.then(|| Value::Keyword(word.into())));
+        let document = |n: usize| Some(vec![words("rare", n.is_multiple_of(150)), words("oak", !n.is_multiple_of(4))]);
+        cluster.write((0..6000).map(|n| (n.to_string(), document(n))), false).await;
+        let filter = vec![Query::Term(TAGS, "rare".into()), Query::Term(FieldId(1), "oak".into())];
+        let (query, sort) = (Query::Bool(Bool { filter, ..Bool::default() }), vec![SortKey::new(SortBy::Seq, true)]);
+        let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 999, aggregations: Vec::new() };
+        let mut costs = Vec::new();
+        for _ in 0..120 {
+            let (_, traffic) = cluster.check(Limits { short_list: 64, ..LIMITS }, cluster.latest(), &search).await;
+            costs.push((traffic.moved, traffic.scanned));
+        }
+        assert_eq!([costs[1], costs[119]], [(40, 40), (0, 20)]);
+    });
+}
+
+#[test]
 fn a_full_cache_gives_way_only_to_a_filter_that_is_used_far_more() {
     World::run(1, async |world| {
         let mut cluster = start(&world).await;

@@ -62,7 +62,8 @@ const FEATURES: &[Feature] = &[
 
 /// Only the searches of documents with [offers](super::offers) have these.
 const FURTHER_FEATURES: &[Feature] = &[
-    ("anything", |_| true, &[]),
+    // Few of these can presume their weights at all.
+    ("anything", |_| true, &[Misweighed]),
     ("nested objects", |it| has(it, |part| matches!(part, Query::Nested(_))), &[]),
     (
         "an order of objects",
@@ -149,7 +150,7 @@ async fn check_plans(
         wrong_one_in.into_iter().for_each(|one_in| mislead(cluster, random, &own, one_in));
         let others = if random.rng.usize(..4) == 0 { random.limits() } else { Limits::NORMAL };
         let limits = Limits { short_list: random.pick(&[1, 20, 300, 2000]), ..others };
-        cluster.slack = random.pick(&[0.005, 0.3, 0.9]);
+        cluster.slack = random.pick(&[0.005, 0.005, 0.5]);
         let traffic = cluster.check_against(&expected, limits, epoch, &search).await;
         own.extend(terms(&traffic).take(100).map(|(group, term)| (group, term.clone())));
         census.add(&search, &traffic);

@@ -86,6 +86,16 @@ impl Chunk {
         }
     }
 
+    /// Appends its postings among some seqs. `None` if they are dense, or would make over `max`, or are damaged.
+    pub fn append_few(&self, seqs: &Range<Seq>, max: usize, out: &mut Vec<Seq>) -> Option<()> {
+        let Set::Sorted(sorted) = &self.set else { return self.has_none_of(seqs).then_some(()) };
+        let mut reading = Reading::default();
+        let [start, end] = [seqs.start, seqs.end].map(|seq| sorted.partition_point(|it| reading.read(it) < seq));
+        let few = sorted.get(start..end).filter(|few| out.len() + few.len() <= max)?;
+        out.extend(few.iter().map(|posting| reading.read(posting)));
+        (!reading.is_damaged).then_some(())
+    }
+
     pub fn bytes(&self) -> usize {
         let (Set::Bitmap { words: items, .. } | Set::Sorted(items)) = &self.set;
         size_of::<Chunk>() + size_of_val(&items[..])

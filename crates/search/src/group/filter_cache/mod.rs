@@ -33,6 +33,9 @@ const ROUNDS_PER_CHUNK: u64 = 4;
 const MAX_SHORT_CHUNKS: usize = 32;
 const CHUNKS_LEFT_APART: usize = 8;
 
+/// So many of another list's postings are looked for among a driver's, in the time that it takes to test a short list's worth of those.
+const LEADERS_PER_SHORT_LIST: usize = 128;
+
 /// The copies that one node has, for all of its groups and indexes.
 pub struct FilterCache {
     max_bytes: usize,
@@ -180,6 +183,21 @@ impl CachedList {
         let chunks = self.from(seqs.start);
         chunks.last().is_some_and(|last| last.seqs.end >= seqs.end)
             && chunks.iter().take_while(|chunk| chunk.seqs.start < seqs.end).all(|chunk| chunk.has_none_of(seqs))
+    }
+
+    /// Drops the postings of another list that are not in this one, if this is so much shorter there that it had better lead.
+    pub fn narrow(&self, sieve: &Sieve, wanted: Masks, limits: Limits) -> Masks {
+        let (blocks, max) = (wanted.span(), wanted.len() * LEADERS_PER_SHORT_LIST / limits.short_list.max(1) as usize);
+        let few = || {
+            (max > 0).then_some(())?;
+            let start = blocks.start.checked_sub(1).map_or(sieve.part.seqs().start, |it| sieve.postings.last(it) + 1);
+            let seqs = start..sieve.postings.last(blocks.end - 1) + 1;
+            let (chunks, mut few) = (self.from(start), Vec::new());
+            chunks.last().filter(|last| last.seqs.end >= seqs.end)?;
+            let mut overlapping = chunks.iter().take_while(|chunk| chunk.seqs.start < seqs.end);
+            overlapping.try_for_each(|chunk| chunk.append_few(&seqs, max, &mut few)).map(|()| few)
+        };
+        few().inspect(|_| Shortcut::CopyLeads.note()).map(|few| sieve.among(&few, &wanted)).unwrap_or(wanted)
     }
 
     fn from(&self, seq: Seq) -> &[Arc<Chunk>] {
