@@ -55,7 +55,7 @@ mod tuning;
 
 use epochal_steps::{
     arithmetic, buckets, condition, functions, limits, nested, order, packing, phrase, place, score, scripts, slop,
-    spelling, step, tree,
+    spelling, step, sweep, tree,
 };
 
 pub use functions::of_value;

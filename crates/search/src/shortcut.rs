@@ -30,6 +30,12 @@ shortcuts! {
     RareWordsDrive,
     /// The same, but another list drives. The rare words may be of several fields, so no signature speaks for them.
     RareWordsProbed,
+    /// A sweep's postings tell of its later words. The query must pass `may_overlook_words`.
+    SweptByFeatures,
+    /// What they do not cover is probed for, before any of them is judged.
+    SweepProbes,
+    /// All words of a sweep are listed and joined. Each document is then judged once, with all of them.
+    SweptByLists,
     /// The page and the counts are found by a search each. Both read one epoch, so this is always right.
     PageApart,
     /// A list is taken to be empty. It must have been measured at the search's epoch.

@@ -64,6 +64,26 @@ pub mod rare {
     pub const SHORT_POSTINGS_PER_PASS: u64 = 1024;
 }
 
+/// How a search with typos finds its words, and when it sweeps them.
+pub mod typos {
+    /// Each group is asked for so many standard deviations more than its share of the nearest words.
+    pub const STANDARD_DEVIATIONS: f64 = 3.0;
+    /// A word is listed if at most one in so many documents has it, since such words are often not covered by others' postings.
+    pub const DOCUMENTS_PER_LISTED: u64 = 2048;
+    /// So is any that has this fraction of a short list's postings.
+    pub const MIN_LISTED_PER_SHORT_LIST: u64 = 32;
+    /// If a field's texts have more words than this on average, too many of them are too long for their postings to know.
+    pub const MAX_SHORT_TEXT: u64 = 24;
+    /// Fewer words are left to passes.
+    pub const MIN_WORDS: usize = 2;
+    /// So is a search with a filter that has so many times fewer postings than its words.
+    pub const POSTINGS_PER_FILTERED: u64 = 256;
+    /// One step sweeps the postings of up to so many of a pass's ranges.
+    pub const RANGES_PER_SWEEP: u64 = 4;
+    /// A sweep is declined if it would have to probe for more pairs of a posting and a word than so many rounds hold.
+    pub const ROUNDS_OF_UNTOLD: usize = 2;
+}
+
 /// How many candidates a pass takes into each round of probes.
 pub mod rounds {
     /// The share of its candidates that a first round expects to be live matches.

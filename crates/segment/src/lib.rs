@@ -26,6 +26,7 @@ pub mod mask;
 pub mod ordinal_maps;
 pub mod rank;
 pub mod time_limit;
+pub mod trie;
 pub mod tuning;
 pub mod vocabulary;
 

@@ -21,4 +21,5 @@ pub mod scripts;
 pub mod slop;
 pub mod spelling;
 pub mod step;
+pub mod sweep;
 pub mod tree;

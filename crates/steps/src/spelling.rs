@@ -6,6 +6,11 @@
 use epochal_model::Fuzzy;
 use epochal_store::count_values;
 
+/// Of two words that are so many edits apart, of which the shorter has so many characters.
+pub fn likeness(edits: usize, length: usize) -> f32 {
+    if edits == 0 { 1.0 } else { 1.0 - edits as f32 / length as f32 }
+}
+
 /// Measures many words against one. It is quickest if they come in order, as it keeps its work on what each has in
 /// common with the one before, and gives up on a beginning that is too far off.
 pub struct Speller<'a> {

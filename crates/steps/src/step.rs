@@ -8,6 +8,7 @@ use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::PhraseList;
 use crate::place::Place;
 use crate::score::{Bm25, FieldStatistics, Score};
+use crate::sweep::{Spell, Spelt, Sweep};
 use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
@@ -37,8 +38,15 @@ impl Step {
     /// hit does, so as to tell an expensive search early.
     pub fn effort(&self) -> u32 {
         let squared = |size: usize| size.min(1000).pow(2) as u32;
-        let of_terms = 1 + squared(self.0.terms().count() / 16);
-        let Request::Pass(pass) = &self.0 else { return of_terms };
+        let of_terms = 1 + match &self.0 {
+            Request::Spell(spell) => squared(spell.typos.iter().map(|it| it.max_words).sum::<usize>() / 256),
+            Request::Sweep(sweep) => {
+                squared(sweep.words.len() / 512 + sweep.drivers.len() / 128)
+                    + squared(sweep.pass.lists.iter().map(|it| it.terms.len()).sum::<usize>() / 16)
+            }
+            other => squared(other.terms().count() / 16),
+        };
+        let Some(pass) = self.0.pass() else { return of_terms };
         let mut scored = 0;
         pass.score.for_each_term(&mut |_| scored += 1);
         let Goal { sort, depth, aggregations, .. } = &*pass.goal;
@@ -54,11 +62,12 @@ impl Step {
     /// Whether it walks a dictionary, which a gateway asks of all groups alike.
     pub fn is_for_every_group(&self) -> bool {
         matches!(self.0, Request::Expand(_) | Request::Survey(_))
+            || matches!(&self.0, Request::Spell(it) if !it.typos.is_empty())
     }
 
     /// Whether it may take long, and wait for steps of its own. Any other step is brief, and waits for nothing.
     pub fn is_pass(&self) -> bool {
-        matches!(self.0, Request::Pass(_))
+        self.0.pass().is_some()
     }
 }
 
@@ -125,6 +134,10 @@ pub enum Request {
         /// About how many postings may be read.
         max: u32,
     },
+    /// From version 10 on.
+    Spell(Box<Spell>),
+    /// Likewise. It is answered as a pass is, and declined if its postings tell too little of its words.
+    Sweep(Box<Sweep>),
 }
 
 /// Asks where some words are in a text, in those of some versions whose postings of them the group has.
@@ -173,6 +186,15 @@ pub struct Probe {
 }
 
 impl Request {
+    /// The pass that it is, or that it is like.
+    pub fn pass(&self) -> Option<&Pass> {
+        match self {
+            Request::Pass(pass) => Some(pass),
+            Request::Sweep(sweep) => Some(&sweep.pass),
+            _ => None,
+        }
+    }
+
     pub fn terms(&self) -> Box<dyn Iterator<Item = &Term> + '_> {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
@@ -184,6 +206,10 @@ impl Request {
             Request::Probe(probes) => {
                 Box::new(probes.iter().flat_map(|probe| &probe.lists).flat_map(|list| &list.terms))
             }
+            Request::Spell(spell) => Box::new(spell.terms.iter()),
+            Request::Sweep(sweep) => Box::new(
+                sweep.drivers.iter().map(|it| &it.term).chain(sweep.pass.lists.iter().flat_map(|it| &it.terms)),
+            ),
             Request::List { term, .. } => Box::new([term].into_iter()),
         }
     }
@@ -231,6 +257,7 @@ pub enum Reply {
     Scored(Vec<Option<(PackedSeqs, Vec<f32>)>>),
     /// For each term, a part of its count, and where to go on unless that was the last.
     Occurrences(Vec<(u64, Option<Seq>)>),
+    Spelt(Box<Spelt>),
 }
 
 impl Reply {
@@ -245,6 +272,7 @@ impl Reply {
                 let hits = results.hits.iter().map(Hit::bytes);
                 hits.chain(results.buckets.iter().map(Buckets::bytes)).fold(named, usize::saturating_add)
             }
+            Reply::Spelt(spelt) => spelt.bytes(),
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
             Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } | Reply::Occurrences(_) => 0,
             Reply::HasPositions { .. } | Reply::Positions(_) | Reply::Surveyed { .. } | Reply::Scored(_) => 0,

@@ -63,6 +63,7 @@ mod store;
 mod threads;
 mod tuning;
 mod usage;
+mod words;
 
 pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, checkpoint_in, lacks_manifest};
@@ -75,12 +76,13 @@ pub use epochal_segment::interner::Key;
 pub use epochal_segment::mask::{Mask, Masks, Verdict};
 pub use epochal_segment::time_limit::{OutOfTime, count_values, read_within};
 pub use epochal_segment::{
-    BLOCK, Footprint, Recalled, RowArray, RowId, SUPERBLOCK, Soundness, Tally, check_file, letters::Letters,
+    BLOCK, Footprint, Recalled, RowArray, RowId, SUPERBLOCK, Soundness, Tally, check_file, letters::Letters, trie::Near,
 };
 pub use maintain::{ByHand, Merged, Shape};
 pub use read::rows_read;
 pub use read::{
-    Companion, Frequency, GlobalOrdinals, Interval, Keywords, Liveness, MAX_MERGED_POSTINGS, Numbers, OrdinalMap, Part,
-    Postings, Row, Sieve, Snapshot, TermCursor, TermSet, Wanted,
+    Companion, Frequency, GlobalOrdinals, Hosted, Interval, Keywords, Liveness, MAX_MERGED_POSTINGS, Numbers,
+    OrdinalMap, Part, Postings, Row, Sieve, Sighting, Snapshot, TermCursor, TermSet, Wanted, WordSet,
 };
 pub use store::{Options, Store, Unreadable};
+pub use words::Words;

@@ -8,6 +8,7 @@ use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable, Portion};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
 use crate::threads::Threads;
+use crate::words::WordLists;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, Era, IndexId, LogTime, Seq};
 use epochal_platform::paging::{MemoryUse, reading_once};
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 
 /// With no changes, the checkpoint is still moved after so many memtable ages, so that the owner can trim its log.
 const IDLE_AGES: u32 = 4;
+const MIN_WORD_LIST_BYTES: usize = 4 << 20;
 
 /// How a [`Store`] behaves.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +33,7 @@ pub struct Options {
     /// Whether its lists are searched. If rows are only looked up, it keeps no counts, and merges less.
     pub searched: bool,
     /// The active memtables are frozen once they take this much memory together. Half as much again may go to remembering
-    /// which postings of long lists are alive, and another half to the numbers of words.
+    /// which postings of long lists are alive, another half to the numbers of words, and twice as much to word lists.
     pub memtable_bytes: usize,
     /// They are also frozen at this age, in log time.
     pub memtable_age: Duration,
@@ -62,6 +64,7 @@ pub(crate) struct Shared {
     pub options: Options,
     pub commons: Arc<Commons>,
     pub vocabulary_room: Arc<Room>,
+    pub word_lists: Arc<WordLists>,
     allowance: Arc<Allowance>,
     /// For the copies of columns, which could take any amount.
     allowance_for_copies: Arc<Allowance>,
@@ -208,6 +211,7 @@ impl Store {
             options,
             commons,
             vocabulary_room: room,
+            word_lists: WordLists::new(options.memtable_bytes.saturating_mul(2).max(MIN_WORD_LIST_BYTES)),
             allowance: Allowance::new(options.memtable_bytes / 2),
             allowance_for_copies: Allowance::new(options.memtable_bytes),
             writer: Mutex::new(Writer {
@@ -325,7 +329,7 @@ impl Store {
             both.map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
         table.segments.iter().for_each(|settled| settled.segment.rows.allow_copies(&self.0.allowance_for_copies));
-        let of = |table| Snapshot::new(table, epoch, self.0.allowance.clone());
+        let of = |table| Snapshot::new(table, epoch, self.0.allowance.clone(), (self.0.word_lists.clone(), index));
         let both = || {
             let mut snapshot = of(table);
             snapshot.vectors = vectors.map(|table| of(table).into());

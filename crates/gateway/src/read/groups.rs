@@ -7,7 +7,7 @@ use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Search, SourceFilter, Term};
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
-use epochal_search::{Answer, Groups, Limits, Plan, PooledStatistics, Step};
+use epochal_search::{Answer, Groups, Limits, PooledStatistics, Step};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -79,7 +79,7 @@ impl Groups for IndexAtEpoch<'_> {
         }
     }
 
-    fn note_plan(&self, plan: &Plan) {
+    fn note_plan(&self, plan: &dyn std::fmt::Display) {
         self.reader.attempt.timeline.note_plan(plan);
     }
 

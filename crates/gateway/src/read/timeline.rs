@@ -2,7 +2,6 @@
 
 use epochal_model::Epoch;
 use epochal_routes::{Phase, Timing};
-use epochal_search::Plan;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
@@ -170,7 +169,7 @@ impl Timeline {
     }
 
     /// Putting a plan into words takes as long as making it, so only a search that is slow already pays for that.
-    pub fn note_plan(&self, plan: &Plan) {
+    pub fn note_plan(&self, plan: &dyn std::fmt::Display) {
         if self.began.elapsed() > SLOW && self.recorder.may_log() {
             let mut state = self.state.lock();
             if state.plans.len() < MAX_LOGGED_PLANS {

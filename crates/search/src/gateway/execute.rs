@@ -1,7 +1,7 @@
 //! Runs a plan's passes, and merges their results. The order in which those come makes no difference.
 
 use super::compile::Compiled;
-use super::plan::{Overlap, Plan};
+use super::plan::{Overlap, Plan, depth_of};
 use super::presumed::{Measurements, Presumed};
 use super::{Groups, Searcher};
 use crate::buckets::Buckets;
@@ -16,9 +16,9 @@ use futures::future::{try_join, try_join_all};
 use std::ops::Range;
 
 /// Merging makes a copy, in a buffer that grows by doubling.
-const COPIES_IN_A_MERGE: usize = 3;
+pub const COPIES_IN_A_MERGE: usize = 3;
 /// Each reply is merged with all the buckets so far, and so many take about a millisecond.
-const BYTES_OF_A_LONG_MERGE: usize = 256 << 10;
+pub const BYTES_OF_A_LONG_MERGE: usize = 256 << 10;
 
 pub enum Outcome {
     Found(Found),
@@ -188,29 +188,33 @@ impl Progress<'_> {
 }
 
 /// The results of the passes so far.
-struct Merged<'a> {
+pub struct Merged<'a> {
     overlap: Overlap,
     /// The sum of the passes' counts, or the highest if they overlap.
     count: u64,
     named: Vec<Seq>,
-    hits: TopHits<'a>,
+    pub hits: TopHits<'a>,
     max_score: Option<f32>,
     buckets: Vec<Buckets>,
 }
 
 impl<'a> Merged<'a> {
     fn new(plan: &Plan<'a>) -> Merged<'a> {
+        Merged::of(plan.search, plan.overlap)
+    }
+
+    pub fn of(search: &'a Search, overlap: Overlap) -> Merged<'a> {
         Merged {
-            overlap: plan.overlap,
+            overlap,
             count: 0,
             named: Vec::new(),
-            hits: TopHits::new(&plan.search.sort, plan.depth()),
+            hits: TopHits::new(&search.sort, depth_of(search)),
             max_score: None,
-            buckets: vec![Buckets::default(); plan.search.aggregations.len()],
+            buckets: vec![Buckets::default(); search.aggregations.len()],
         }
     }
 
-    fn add(&mut self, results: PassResults) -> Result<(), Error> {
+    pub fn add(&mut self, results: PassResults) -> Result<(), Error> {
         self.count = match self.overlap {
             Overlap::Merged => self.count.max(results.count),
             Overlap::Impossible | Overlap::Excluded => self.count.saturating_add(results.count),
@@ -222,25 +226,30 @@ impl<'a> Merged<'a> {
         Ok(())
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         size_of_val(&self.named[..]) + self.hits.bytes() + self.bytes_of_buckets()
     }
 
-    fn bytes_of_buckets(&self) -> usize {
+    pub fn bytes_of_buckets(&self) -> usize {
         self.buckets.iter().map(Buckets::bytes).sum()
     }
 
     /// There are at least so many matches, and no more unless some pass reached its limit.
-    fn count(&mut self) -> u64 {
+    pub fn count(&mut self) -> u64 {
         self.named.sort();
         self.named.dedup();
         self.count.max(self.named.len() as u64)
     }
 
-    fn finish(mut self, plan: &Plan) -> Found {
-        let Search { from, count_up_to, ref aggregations, .. } = *plan.search;
+    fn finish(self, plan: &Plan) -> Found {
+        self.found(plan.search, plan.count_limit)
+    }
+
+    /// The limit is zero if the statistics have answered for the count.
+    pub fn found(mut self, search: &Search, count_limit: u64) -> Found {
+        let Search { from, count_up_to, ref aggregations, .. } = *search;
         let count = self.count();
-        let is_more = plan.count_limit == 0 || count > count_up_to;
+        let is_more = count_limit == 0 || count > count_up_to;
         let mut hits = self.hits.into_hits();
         hits.drain(..from.min(hits.len()));
         Found {

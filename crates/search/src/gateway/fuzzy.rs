@@ -1,5 +1,6 @@
 //! Finds the words that a fuzzy one stands for.
 //!
+//! As a rule the groups' [word lists](super::word_lists) tell. Until a group has one, its dictionaries are walked.
 //! A large dictionary has thousands of words within two edits of a short one, and to find them all takes many times as long
 //! as to find those within one. But only the likest few are wanted, and among equals the first. So the walk for two edits
 //! stops as soon as it has enough, and is often not needed at all.
@@ -7,16 +8,20 @@
 use super::compile::field;
 use super::expand::TermRange;
 use super::{Groups, Searcher};
-use crate::spelling::Speller;
-use epochal_model::{Bool, Error, Fuzzy, Query};
+use crate::spelling::{Speller, likeness};
+use epochal_model::{Bool, Error, FieldId, Fuzzy, Query, Term, Weight};
 
 impl<G: Groups> Searcher<'_, G> {
     /// Weighs the nearest words alike, as Lucene does. Otherwise a misprint would beat the word for being rarer.
     pub(super) async fn respell(&self, fuzzy: &Fuzzy) -> Result<Query, Error> {
         field(self.index, fuzzy.field)?;
         let nearest = self.nearest_words(fuzzy).await?;
-        let words: Vec<String> = nearest.iter().map(|(word, _)| word.clone()).collect();
-        let Some(weight) = self.weigh(fuzzy.field, &words).await? else { return Ok(Query::None) };
+        let words = || nearest.iter().map(|(word, _)| word);
+        let weight = match self.learnt_weight(fuzzy.field, words()) {
+            None => self.weigh(fuzzy.field, &Vec::from_iter(words().cloned())).await?,
+            known => known,
+        };
+        let Some(weight) = weight else { return Ok(Query::None) };
         let option = |(word, likeness): (String, f32)| {
             let weight = self.pooled_weight(fuzzy.field, &word).unwrap_or(weight);
             Query::Boost(Query::Weighed(fuzzy.field, vec![word], weight).into(), likeness.max(0.0))
@@ -25,8 +30,20 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }))
     }
 
+    /// That of the commonest of some words, if their frequencies came with them.
+    fn learnt_weight<'w>(&self, field: FieldId, words: impl Iterator<Item = &'w String>) -> Option<Weight> {
+        let learnt = self.learnt.lock();
+        let totals = *learnt.totals.get(&field).filter(|_| !self.is_nested(field))?;
+        let weight =
+            |word: &String| Some(self.weight(field, word, learnt.holders(&Term::new(field, word.as_bytes()))?, totals));
+        words.map(weight).collect::<Option<Vec<_>>>()?.into_iter().min_by(|a, b| a.rarity.total_cmp(&b.rarity))
+    }
+
     /// The likest first, each with its likeness.
     pub(super) async fn nearest_words(&self, fuzzy: &Fuzzy) -> Result<Vec<(String, f32)>, Error> {
+        if let Some(nearest) = self.nearest_by_word_lists(fuzzy).await? {
+            return Ok(nearest);
+        }
         let length = fuzzy.word.chars().count();
         let mut speller = Speller::new(fuzzy);
         let mut likeness_of = |word: &str| {
@@ -48,9 +65,4 @@ impl<G: Groups> Searcher<'_, G> {
         nearest.dedup();
         Ok(nearest.into_iter().take(fuzzy.max_words).map(|(likeness, word)| (word, likeness)).collect())
     }
-}
-
-/// Of two words that are so many edits apart, of which the shorter has so many characters.
-fn likeness(edits: usize, length: usize) -> f32 {
-    if edits == 0 { 1.0 } else { 1.0 - edits as f32 / length as f32 }
 }

@@ -23,8 +23,10 @@ mod shortcuts;
 mod spellings;
 mod stages;
 mod statistics;
+mod sweep;
 mod texts;
 mod two_phase;
+mod word_lists;
 
 pub use estimates::Estimates;
 pub use plan::Plan;
@@ -65,6 +67,11 @@ pub trait Groups: Sized + Sync {
         std::future::ready(Ok(()))
     }
 
+    /// That of the epoch. No step may ask what an older node could not do.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
+    }
+
     /// How searches are to be cut into steps.
     fn limits(&self) -> Limits {
         Limits::NORMAL
@@ -73,11 +80,6 @@ pub trait Groups: Sized + Sync {
     /// The share by which presumed weights may be off. Small collections need a larger one to be tested with any that are.
     fn slack(&self) -> f64 {
         crate::tuning::presumed::SLACK
-    }
-
-    /// That of the epoch. No step may ask what an older node could not do.
-    fn cluster_version(&self) -> ClusterVersion {
-        ClusterVersion::NEWEST
     }
 
     /// Whether the client may not see some documents. No count of terms or candidates may then refuse its search, since it
@@ -92,7 +94,7 @@ pub trait Groups: Sized + Sync {
     }
 
     /// Is shown each plan once it has run.
-    fn note_plan(&self, _plan: &Plan) {}
+    fn note_plan(&self, _plan: &dyn std::fmt::Display) {}
 
     /// Is told that a term took a group about as long as reading so many rows. That is how much-searched terms are found.
     fn count_work(&self, _group: GroupId, _term: &Term, _rows: u64) {}
@@ -105,7 +107,7 @@ pub async fn search(
     index: &Index,
     search: &Search,
 ) -> Result<Found, Error> {
-    let searcher = Searcher { groups, estimates, index };
+    let searcher = Searcher::new(groups, estimates, index);
     let is_plain = rewrite::is_best_as_it_is(index, &search.query);
     if !is_plain && scripts::are_in(&search.query) || search.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)))
     {
@@ -132,7 +134,9 @@ pub async fn rewrite(
     let context = Vec::from_iter(filters.iter().filter(|filter| rewrite::can_be_context(index, filter)));
     let mut setting = Setting::SHARED;
     setting.context = &context;
-    Searcher { groups, estimates, index }.rewrite(query, setting).await
+    let searcher = Searcher::new(groups, estimates, index);
+    searcher.look_up_typos(query).await?;
+    searcher.rewrite(query, setting).await
 }
 
 /// An index's share of the statistics by which some queries score.
@@ -142,7 +146,7 @@ pub async fn scoring_statistics(
     index: &Index,
     queries: &[&Query],
 ) -> Result<PooledStatistics, Error> {
-    Searcher { groups, estimates, index }.gather(queries).await
+    Searcher::new(groups, estimates, index).gather(queries).await
 }
 
 /// All the words that a fuzzy one could stand for, itself included, in alphabetical order.
@@ -152,7 +156,7 @@ pub async fn spellings(
     index: &Index,
     fuzzy: &Fuzzy,
 ) -> Result<Vec<Spelling>, Error> {
-    Searcher { groups, estimates, index }.spellings(fuzzy).await
+    Searcher::new(groups, estimates, index).spellings(fuzzy).await
 }
 
 /// How common each of some words of a field is.
@@ -165,7 +169,7 @@ pub async fn frequencies(
     wanted: Frequency,
 ) -> Result<Vec<u64>, Error> {
     compile::field(index, field)?;
-    Searcher { groups, estimates, index }.count_words(field, words, wanted).await
+    Searcher::new(groups, estimates, index).count_words(field, words, wanted).await
 }
 
 /// How many words a field has in all documents together.
@@ -175,7 +179,7 @@ pub async fn field_length(
     index: &Index,
     field: epochal_model::FieldId,
 ) -> Result<u64, Error> {
-    Ok(Searcher { groups, estimates, index }.statistics_of(field, "").await?.1.length)
+    Ok(Searcher::new(groups, estimates, index).statistics_of(field, "").await?.1.length)
 }
 
 /// The newest versions below a seq that have a word or keyword, up to so many.
@@ -189,7 +193,7 @@ pub async fn holders(
 ) -> Result<Vec<Hit>, Error> {
     let Some((field, value)) = term.field_and_value() else { return Ok(Vec::new()) };
     let search = rewrite::bare_search(Query::Term(field, String::from_utf8_lossy(value).into()), SortBy::Seq, max);
-    Ok(Searcher { groups, estimates, index }.run(&search, 0..below).await?.hits)
+    Ok(Searcher::new(groups, estimates, index).run(&search, 0..below).await?.hits)
 }
 
 /// One index at one epoch, as a gateway searches it.
@@ -197,13 +201,24 @@ struct Searcher<'a, G> {
     groups: &'a G,
     estimates: &'a Estimates,
     index: &'a Index,
+    learnt: parking_lot::Mutex<word_lists::Learnt>,
 }
 
-impl<G: Groups> Searcher<'_, G> {
+impl<'a, G: Groups> Searcher<'a, G> {
+    fn new(groups: &'a G, estimates: &'a Estimates, index: &'a Index) -> Self {
+        Searcher { groups, estimates, index, learnt: Default::default() }
+    }
+
     /// Answers a search that needs no rewriting, among some versions.
     async fn run(&self, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
         let mut query = self.compile(search).await?;
         self.note_filters(&mut query);
+        if sweep::has_spellings(&search.query)
+            && self.has_word_lists()
+            && let Some(found) = self.sweep(&mut query, search, seqs.clone()).await?
+        {
+            return Ok(found);
+        }
         let limits = self.groups.limits();
         let page = || Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
         if query.is_cheaper_apart(search, limits) {

@@ -85,6 +85,23 @@ pub fn is_exhaustive(search: &Search) -> bool {
     !search.aggregations.is_empty() || search.count_up_to >= HIGH_COUNT_LIMIT
 }
 
+/// The page, and all hits before it.
+pub fn depth_of(search: &Search) -> usize {
+    if search.size == 0 { 0 } else { search.from.saturating_add(search.size) }
+}
+
+/// What the passes of a search collect. Every match meets the condition.
+pub fn goal_of(index: &Index, search: &Search, condition: &Condition, overlap: Overlap) -> Goal {
+    Goal {
+        sort: search.sort.clone(),
+        after: search.after.clone(),
+        depth: depth_of(search),
+        aggregations: search.aggregations.iter().map(|it| Counted::new(&index.schema, it, condition)).collect(),
+        names_matches: overlap == Overlap::Merged,
+        presumption: Since(None),
+    }
+}
+
 impl<'a> Plan<'a> {
     pub(super) fn new(
         index: &'a Index,
@@ -120,18 +137,7 @@ impl<'a> Plan<'a> {
         Shortcut::Namesakes.note_if(|| !query.namesakes(&drivers).is_empty());
         Shortcut::RareWordsDrive.note_if(|| query.list_of_rare_words().is_some_and(|list| drivers == [list]));
         Shortcut::RareWordsProbed.note_if(|| query.list_of_rare_words().is_some_and(|list| drivers != [list]));
-        let goal = Goal {
-            sort: search.sort.clone(),
-            after: search.after.clone(),
-            depth: if search.size == 0 { 0 } else { search.from.saturating_add(search.size) },
-            aggregations: search
-                .aggregations
-                .iter()
-                .map(|it| Counted::new(&index.schema, it, &query.condition))
-                .collect(),
-            names_matches: overlap == Overlap::Merged,
-            presumption: Since(None),
-        };
+        let goal = goal_of(index, search, &query.condition, overlap);
         let max_postings = if let [driver] = drivers[..] { query.max_postings(driver, limits) } else { None };
         Plan {
             index,

@@ -1,8 +1,8 @@
 //! What a search cost, seen from the steps that it sends. A search that is not watched pays nothing for this.
 
-use super::{Groups, Plan};
+use super::Groups;
 use crate::Limits;
-use crate::step::{Answer, Reply, Request, Step};
+use crate::step::{Answer, Reply, Step};
 use bytes::Bytes;
 use epochal_model::{Account, Epoch, Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The work of some searches. A step that is sent to a second replica counts once.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Profile {
-    /// Each [`Plan`] that was run, in words.
+    /// Each plan that was run, in words.
     pub plans: Vec<String>,
     /// For each shard whose terms were read, how many of the gateway's steps led there.
     pub shards: BTreeMap<u32, u64>,
@@ -55,10 +55,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         let mut profile = self.profile.lock();
         profile.steps += 1;
         let mut shards = BTreeSet::from_iter(match step.0 {
-            Request::Expand(_) | Request::Survey(_) => self.shards(group, [&Term::every_document()].into_iter()),
+            _ if step.is_for_every_group() => self.shards(group, [&Term::every_document()].into_iter()),
             _ => self.shards(group, step.0.terms()),
         });
-        if let (Request::Pass(pass), Reply::Passed(results)) = (&step.0, &answer.0) {
+        if let (Some(pass), Reply::Passed(results)) = (step.0.pass(), &answer.0) {
             for &(id, at, _) in &results.cost.work {
                 shards.extend(self.shards(at, pass.lists.iter().filter(|list| list.id == id).flat_map(|it| &it.terms)));
             }
@@ -100,7 +100,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.limits()
     }
 
-    fn note_plan(&self, plan: &Plan) {
+    fn note_plan(&self, plan: &dyn std::fmt::Display) {
         self.profile.lock().plans.push(plan.to_string());
         self.groups.note_plan(plan);
     }

@@ -38,6 +38,7 @@ pub(super) fn search<'a>(
 }
 
 async fn rewrite_and_run(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
+    searcher.look_up_typos(&search.query).await?;
     let mut setting = Setting::of(search);
     loop {
         let rewritten = Search { query: searcher.rewrite(&search.query, setting).await?, ..search.clone() };

@@ -29,6 +29,8 @@ pub struct Candidates<'a> {
     pub are_matches: bool,
     /// For each of the `lists`, unless nothing more is to be decided.
     pub frequencies: Vec<Values<Frequency>>,
+    /// Likewise in a [sweep](super::sweep), the scores for the lists that stand for words, where any has such a word.
+    pub sums: Vec<Option<Values<f64>>>,
     /// Whether each is known to pass the clauses that name no list.
     pub is_filtered: Values<bool>,
     /// Upper bounds, which are exact once all frequencies are. They are zero until they have been worked out.
@@ -70,6 +72,7 @@ impl<'a> Candidates<'a> {
             are_alive,
             are_matches: false,
             frequencies: Vec::new(),
+            sums: Vec::new(),
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
             keys: Vec::new(),
@@ -118,6 +121,12 @@ impl<'a> Candidates<'a> {
     pub fn frequencies_of(&self, id: ListId) -> &Values<Frequency> {
         let place = self.lists.binary_search_by_key(&id, |list| list.id).ok();
         place.and_then(|place| self.frequencies.get(place)).unwrap_or(&Values::Same(Frequency::UNKNOWN))
+    }
+
+    /// See [`Self::sums`].
+    pub fn sums_of(&self, id: ListId) -> Option<&Values<f64>> {
+        self.sums.first()?;
+        self.sums[self.lists.binary_search_by_key(&id, |list| list.id).ok()?].as_ref()
     }
 
     /// Whether each candidate has a frequency that a probe would tell more of.
@@ -182,6 +191,7 @@ impl<'a> Candidates<'a> {
                 self.seq_nos.get_mut().into_iter().flatten().for_each(|seq_nos| retain(seq_nos, keep));
                 self.rows.get_mut().into_iter().for_each(|rows| retain(rows, keep));
                 self.frequencies.iter_mut().for_each(|frequencies| frequencies.retain(keep));
+                self.sums.iter_mut().flatten().for_each(|sums| sums.retain(keep));
                 self.is_filtered.retain(keep);
                 self.scores.retain(keep);
             }
@@ -211,6 +221,7 @@ impl<'a> Candidates<'a> {
             seq_nos: self.seq_nos.get().map_or_else(OnceLock::new, |it| it.as_ref().map(|it| pick(it, places)).into()),
             rows: self.rows.get().map_or_else(OnceLock::new, |rows| pick(rows, places).into()),
             frequencies: self.frequencies.iter().map(|frequencies| frequencies.pick(places)).collect(),
+            sums: self.sums.iter().map(|sums| sums.as_ref().map(|sums| sums.pick(places))).collect(),
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
             keys: if self.keys.is_empty() { Vec::new() } else { pick(&self.keys, places) },

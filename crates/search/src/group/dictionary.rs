@@ -17,7 +17,7 @@ const PATTERN_BYTES_FOR_A_LOOK: usize = 16;
 /// A longer fixed beginning leaves too few words for their letters to be worth holding in memory.
 const MAX_FIXED_FOR_LETTERS: usize = 1;
 
-fn count(snapshot: &Snapshot, term: &Term) -> u64 {
+pub fn count(snapshot: &Snapshot, term: &Term) -> u64 {
     snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
 }
 

@@ -165,6 +165,9 @@ impl Scorer<'_, '_> {
         match score {
             Score::Constant(score) => Values::Same(f64::from(*score)),
             Score::Term(term) => {
+                if let Some(sums) = candidates.sums_of(term.list) {
+                    return sums.clone();
+                }
                 let frequencies = candidates.frequencies_of(term.list);
                 // No length matters to a word that is absent, or that may be there any number of times. Those of a text
                 // that does not drive would be read from the rows.

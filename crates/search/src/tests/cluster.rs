@@ -236,13 +236,25 @@ impl Cluster {
             limits,
             epoch,
             traffic: Mutex::default(),
+            version: self.version,
             on_gateway: Account::unlimited(),
             on_replicas: Account::unlimited(),
         }
     }
 
     pub async fn search(&self, limits: Limits, epoch: Epoch, wanted: &Search) -> (Result<Found, Error>, Traffic) {
-        let wire = self.wire(limits, epoch);
+        self.search_by(self.version, limits, epoch, wanted).await
+    }
+
+    /// With only the steps that a cluster of some version has.
+    pub async fn search_by(
+        &self,
+        version: ClusterVersion,
+        limits: Limits,
+        epoch: Epoch,
+        wanted: &Search,
+    ) -> (Result<Found, Error>, Traffic) {
+        let wire = Wire { version, ..self.wire(limits, epoch) };
         TAKEN.take();
         let found = sendable(search(&wire, &self.estimates, &self.indexes[epoch.0 as usize], wanted)).await;
         (found, Traffic { shortcuts: TAKEN.take(), ..wire.traffic.into_inner() })
@@ -311,6 +323,7 @@ pub struct Wire<'a> {
     limits: Limits,
     epoch: Epoch,
     traffic: Mutex<Traffic>,
+    version: ClusterVersion,
     pub on_gateway: Account,
     pub on_replicas: Account,
 }
@@ -373,7 +386,7 @@ impl Groups for Wire<'_> {
     }
 
     fn cluster_version(&self) -> ClusterVersion {
-        self.cluster.version
+        self.version
     }
 
     fn limits(&self) -> Limits {

@@ -19,6 +19,7 @@ mod shortcuts;
 mod threads;
 mod thrift;
 mod trees;
+mod typos;
 
 /// The seeds of a random test. `SEEDS=1000..2000` gives others, and a failure prints its own.
 fn seeds(usual: u64) -> std::ops::Range<u64> {

@@ -5,7 +5,7 @@ use crate::RowId;
 use crate::codec::{enlarged, prefetch};
 use crate::companions::{Text, texts_in};
 use crate::damage::{evened, unevened};
-use epochal_model::Term;
+use epochal_model::{FieldId, Term};
 use std::ops::Range;
 
 const PARITY_BIT: u32 = 63;
@@ -57,6 +57,12 @@ impl Texts {
     /// How often each of some rows has a word, if it has the text of that word's field.
     #[inline]
     pub fn frequencies(&self, rows: &[RowId], word: &[u8]) -> impl Iterator<Item = Option<u32>> {
+        self.in_field(rows, Term::field_of(word)).map(|text| text.map(|text| text.times(word)))
+    }
+
+    /// Each of some rows' text in a field, if it has one.
+    #[inline]
+    pub fn in_field(&self, rows: &[RowId], field: Option<FieldId>) -> impl Iterator<Item = Option<Text<'_>>> {
         // It takes one miss to learn where the others will be.
         let load_end = |&row: &RowId| prefetch(&self.ends, row as usize);
         let load_texts = |&row: &RowId| {
@@ -65,11 +71,10 @@ impl Texts {
         };
         rows.iter().take(2 * AHEAD).for_each(load_end);
         rows.iter().take(AHEAD).for_each(load_texts);
-        let field = Term::field_of(word);
         rows.iter().enumerate().map(move |(place, &row)| {
             rows.get(place + 2 * AHEAD).map(load_end);
             rows.get(place + AHEAD).map(load_texts);
-            self.of(row).find(|text| Some(text.field()) == field).map(|text| text.times(word))
+            self.of(row).find(|text| Some(text.field()) == field)
         })
     }
 

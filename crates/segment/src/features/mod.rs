@@ -13,6 +13,7 @@
 mod gaps;
 mod reader;
 mod sorting;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod unpacked;
@@ -21,7 +22,7 @@ mod writer;
 pub use unpacked::Unpacked;
 pub use writer::FeatureWriter;
 
-use super::lines::Lines;
+use super::lines::{Lines, Window};
 use crate::{BLOCK, Mask};
 use gaps::{OVERREAD, RUN_KEYS};
 use std::ops::Range;
@@ -62,6 +63,17 @@ impl Feature {
             2..=Feature::MAX_TIMES => Some(Feature(first + Feature::WORDS + number * Feature::MAX_TIMES + times - 2)),
             _ => None,
         }
+    }
+
+    /// Just the feature of having the word of this number.
+    pub fn at_all(number: u32) -> Option<Range<Feature>> {
+        Feature::word(number, 1).map(|once| once..Feature(once.0 + 1))
+    }
+
+    /// For the feature of having a word, those of having it twice, three times and so on.
+    pub fn repeats(self) -> Range<Feature> {
+        let twice = Feature::word(self.0 - Feature::FIRST_WORD.0, 2).expect("it is of a word");
+        twice..Feature(twice.0 + Feature::MAX_TIMES - 1)
     }
 
     /// With a place in a chunk. These sort as keys do, but every place has the same number of bits.
@@ -139,6 +151,16 @@ impl Chunk<'_> {
 
     fn skip_position(&self, skip: usize) -> usize {
         self.directory + size_of::<u32>() * self.planes + skip * SKIP_BYTES
+    }
+
+    /// The lowest key that a run can have, and where it starts. That may be the one after the last.
+    #[inline]
+    fn skip_before(&self, run: usize, window: &mut Window) -> (u64, usize) {
+        match run.checked_sub(1).map(|skip| self.skip_position(skip)) {
+            None => (0, self.runs_start()),
+            Some(_) if run > self.skips() => (u64::MAX, self.plane_start(0)),
+            Some(at) => (window.number(at, KEY_BYTES), self.runs_start() + window.number(at + KEY_BYTES, 4) as usize),
+        }
     }
 
     fn runs_start(&self) -> usize {

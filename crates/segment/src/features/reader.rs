@@ -143,11 +143,7 @@ impl Chunk<'_> {
         blocks: impl Iterator<Item = u64>,
     ) -> SmallVec<[(usize, u64, Range<usize>); 8]> {
         let mut window = self.file.window();
-        let mut skip = |run: usize| match run.checked_sub(1).map(|skip| self.skip_position(skip)) {
-            None => (0, self.runs_start()),
-            Some(_) if run > self.skips() => (u64::MAX, self.plane_start(0)),
-            Some(at) => (window.number(at, KEY_BYTES), self.runs_start() + window.number(at + KEY_BYTES, 4) as usize),
-        };
+        let mut skip = |run: usize| self.skip_before(run, &mut window);
         let (mut runs, mut blocks) = (SmallVec::new(), blocks.peekable());
         let first = self.run_of(keys.start);
         let (mut lowest, mut start) = skip(first);

@@ -91,6 +91,43 @@ pub struct Coverage {
     pub seqs: SmallVec<[Range<Seq>; 1]>,
 }
 
+/// All that a vocabulary says of one term.
+pub struct Standing {
+    pub number: Option<u32>,
+    field: Option<FieldId>,
+    /// The field whose words its postings know.
+    text: Option<FieldId>,
+    /// It is empty if the term has no number.
+    history: History,
+    complete_until: Seq,
+}
+
+impl Standing {
+    /// `None` if its postings tell nothing of the other word.
+    #[inline]
+    pub fn coverage(&self, word: &Standing) -> Option<Coverage> {
+        (word.field? == self.text?).then_some(())?;
+        let unnumbered = Era { since: 0, band: Band::UNNUMBERED };
+        let absent_until = word.history.first().map_or(Seq::MAX, |era| era.since).min(word.complete_until);
+        let before = [Era { since: 0, band: Band::WIDEST }, Era { since: absent_until, ..unnumbered }];
+        // A flush gives the same band to all of a host's postings, even those from before it had a number.
+        let first = Era { since: 0, ..*self.history.first().unwrap_or(&unnumbered) };
+
+        let mut seqs = SmallVec::<[Range<Seq>; 1]>::new();
+        for (hosting, host) in spans([first].iter().chain(self.history.iter().skip(1))) {
+            for (covered, _) in spans(before.iter().chain(&word.history)).filter(|&(_, word)| host.covers(word)) {
+                let both = hosting.start.max(covered.start)..hosting.end.min(covered.end);
+                match seqs.last_mut() {
+                    _ if both.is_empty() => {}
+                    Some(last) if last.end == both.start => last.end = both.end,
+                    _ => seqs.push(both),
+                }
+            }
+        }
+        (!seqs.is_empty()).then_some(Coverage { word: word.number, seqs })
+    }
+}
+
 impl Room {
     pub fn new(max_bytes: usize) -> Arc<Room> {
         Arc::new(Room { max_bytes, bytes: 0.into() })
@@ -110,32 +147,17 @@ impl Vocabulary {
         let keys = [host, word].map(Key::new);
         let words = self.words.read();
         keys.iter().for_each(|key| words.entries.prefetch_slot(key.secret_hash));
-        let [host_number, number] = keys.map(|key| words.entries.find(key));
-        let text = host_number.map(|number| words.text(number)).or(Term::field_of(host))?;
-        (Term::field_of(word)? == text && word != host).then_some(())?;
-
-        let unnumbered = Era { since: 0, band: Band::UNNUMBERED };
-        let mut of_host = host_number.map_or(History::from_elem(unnumbered, 1), |number| words.history(number));
-        // A flush gives the same band to all of a host's postings, even those from before it had a number.
-        of_host[0].since = 0;
-        let mut of_word = number.map_or_else(History::new, |number| words.history(number));
-        let numbered_since = of_word.first().map_or(Seq::MAX, |era| era.since);
-        let absent_until = numbered_since.min(*words.complete_until.get());
-        of_word.insert_many(0, [Era { since: 0, band: Band::WIDEST }, Era { since: absent_until, ..unnumbered }]);
+        let [of_host, of_word] = keys.map(|key| words.standing(key));
         drop(words);
+        of_host.coverage(&of_word).filter(|_| word != host)
+    }
 
-        let mut seqs = SmallVec::<[Range<Seq>; 1]>::new();
-        for (hosting, host) in spans(&of_host) {
-            for (covered, _) in spans(&of_word).filter(|&(_, word)| host.covers(word)) {
-                let both = hosting.start.max(covered.start)..hosting.end.min(covered.end);
-                match seqs.last_mut() {
-                    _ if both.is_empty() => {}
-                    Some(last) if last.end == both.start => last.end = both.end,
-                    _ => seqs.push(both),
-                }
-            }
-        }
-        (!seqs.is_empty()).then_some(Coverage { word: number, seqs })
+    /// Those of some different terms, from which each one's coverage of each other follows.
+    pub fn standings<'t>(&self, terms: impl Iterator<Item = &'t [u8]>) -> Vec<Standing> {
+        let keys = Vec::from_iter(terms.map(Key::new));
+        let words = self.words.read();
+        keys.iter().for_each(|key| words.entries.prefetch_slot(key.secret_hash));
+        keys.into_iter().map(|key| words.standing(key)).collect()
     }
 
     fn charge(&self, bytes: usize) {
@@ -174,6 +196,17 @@ impl Drop for Vocabulary {
 }
 
 impl Words {
+    fn standing(&self, key: Key<'_>) -> Standing {
+        let (number, field) = (self.entries.find(key), Term::field_of(key.bytes));
+        Standing {
+            number,
+            field,
+            text: number.map(|number| self.text(number)).or(field),
+            history: number.map_or_else(History::new, |number| self.history(number)),
+            complete_until: *self.complete_until.get(),
+        }
+    }
+
     fn text(&self, number: u32) -> FieldId {
         FieldId(self.entries.value(number).get().text)
     }
@@ -194,7 +227,7 @@ impl Words {
 }
 
 /// Each era's seqs, with its band.
-fn spans(history: &[Era]) -> impl Iterator<Item = (Range<Seq>, Band)> {
-    let ends = history.iter().skip(1).map(|era| era.since).chain([Seq::MAX]);
-    history.iter().zip(ends).map(|(era, end)| (era.since..end, era.band))
+fn spans<'e>(history: impl Iterator<Item = &'e Era> + Clone) -> impl Iterator<Item = (Range<Seq>, Band)> {
+    let ends = history.clone().skip(1).map(|era| era.since).chain([Seq::MAX]);
+    history.zip(ends).map(|(era, end)| (era.since..end, era.band))
 }

@@ -113,6 +113,7 @@ impl Store {
             damage = self.0.until(|| self.damage().cloned()) => Err(damage.into()),
             damage = self.scrub() => Err(damage.into()),
             never = self.0.watch_traffic() => Ok(never),
+            never = self.keep_word_lists() => Ok(never),
             stopped = self.flush_in(flushes) => stopped,
             stopped = self.merge_in(merges) => stopped,
             stopped = self.merge_in(more_merges) => stopped,

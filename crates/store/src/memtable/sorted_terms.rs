@@ -30,8 +30,21 @@ impl Memtable {
     pub fn sorted_terms(&self, prefix: &[u8]) -> Vec<Arc<Run>> {
         let mut fields = self.sorted_terms.0.lock();
         let Runs { seen, runs } = fields.entry(prefix.to_vec()).or_default();
-        seen.resize(self.terms.each().count(), 0);
         let mut run = Run::default();
+        self.add_unseen_terms(prefix, seen, &mut run);
+        if !run.is_empty() {
+            while let Some(older) = runs.pop_if(|older| older.len() < RUN_RATIO * run.len()) {
+                (0..older.len()).filter_map(|place| older.get(place)).for_each(|term| run.push(term));
+            }
+            run.sort();
+            runs.push(Arc::new(run));
+        }
+        runs.clone()
+    }
+
+    /// Those with a prefix, after the first so many of each stripe. Afterwards `seen` counts them too.
+    pub fn add_unseen_terms(&self, prefix: &[u8], seen: &mut Vec<usize>, run: &mut Run) {
+        seen.resize(self.terms.each().count(), 0);
         for (stripe, seen) in self.terms.each().zip(seen) {
             let len = read(stripe).dictionary.len();
             for first in (*seen..len).step_by(TERMS_PER_LOCK) {
@@ -41,13 +54,5 @@ impl Memtable {
             }
             *seen = len;
         }
-        if !run.is_empty() {
-            while let Some(older) = runs.pop_if(|older| older.len() < RUN_RATIO * run.len()) {
-                (0..older.len()).filter_map(|place| older.get(place)).for_each(|term| run.push(term));
-            }
-            run.sort();
-            runs.push(Arc::new(run));
-        }
-        runs.clone()
     }
 }

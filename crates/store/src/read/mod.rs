@@ -19,6 +19,7 @@ mod tests;
 mod union;
 mod values;
 mod warming;
+mod word_sets;
 mod words;
 
 pub use columns::{Keywords, Numbers, rows_read};
@@ -32,12 +33,14 @@ pub use term_cursor::TermCursor;
 pub use union::{MAX_MERGED_POSTINGS, TermSet};
 pub use values::Interval;
 pub use warming::Wanted;
+pub use word_sets::{Hosted, Sighting, WordSet};
 pub use words::{Companion, Frequency};
 
-use crate::memtable::Extent;
+use crate::memtable::{Extent, Memtable};
 use crate::store::Table;
+use crate::words::WordLists;
 use crate::{Key, RowId};
-use epochal_model::{ColumnId, Epoch, LogTime, Seq};
+use epochal_model::{ColumnId, Epoch, IndexId, LogTime, Seq};
 use epochal_segment::Allowance;
 use epochal_segment::column::ColumnKey;
 use part::Kind;
@@ -51,19 +54,27 @@ pub struct Snapshot {
     /// Of each of the table's memtables.
     extents: SmallVec<[Extent; 6]>,
     allowance: Arc<Allowance>,
+    /// Those of its store, with the index that it is of.
+    pub(crate) word_lists: (Arc<WordLists>, IndexId),
     found: lookup::Found,
     lent: union::Lent,
     pub(crate) vectors: Option<Box<Snapshot>>,
 }
 
 impl Snapshot {
-    pub(crate) fn new(table: Arc<Table>, epoch: Epoch, allowance: Arc<Allowance>) -> Snapshot {
+    pub(crate) fn new(
+        table: Arc<Table>,
+        epoch: Epoch,
+        allowance: Arc<Allowance>,
+        word_lists: (Arc<WordLists>, IndexId),
+    ) -> Snapshot {
         let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
         Snapshot {
             table,
             epoch,
             extents,
             allowance,
+            word_lists,
             found: Default::default(),
             lent: Default::default(),
             vectors: None,
@@ -92,6 +103,10 @@ impl Snapshot {
             };
             Part { kind, epoch: self.epoch, unborn: rewind.unborn.unwrap_or(Seq::MAX) }
         })
+    }
+
+    pub(crate) fn memtables(&self) -> &[Arc<Memtable>] {
+        &self.table.memtables
     }
 
     /// A term's count, exactly.

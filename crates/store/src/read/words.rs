@@ -9,7 +9,7 @@ use crate::BLOCK;
 use epochal_model::{Signature, SignedWord, Term, WordWeight};
 use epochal_segment::Feature;
 use epochal_segment::mask::{Mask, Masks, Verdict};
-use epochal_segment::vocabulary::Coverage;
+use epochal_segment::vocabulary::{Coverage, Vocabulary};
 
 /// Signatures tell no higher frequencies apart.
 const MAX_SIGNED_TIMES: u32 = 3;
@@ -45,10 +45,18 @@ impl Frequency {
 impl Snapshot {
     /// A word, for asking the driver's lists about it. It has a `weight` if their signatures are of its text.
     pub fn companion(&self, driver: &[u8], word: &[u8], weight: Option<WordWeight>) -> Companion {
+        Companion::new(word, self.vocabulary().and_then(|vocabulary| vocabulary.coverage(driver, word)), weight)
+    }
+
+    pub(super) fn vocabulary(&self) -> Option<&Vocabulary> {
+        self.table.segments.last().and_then(|newest| newest.segment.vocabulary.get()).map(|it| &**it)
+    }
+}
+
+impl Companion {
+    pub(super) fn new(word: &[u8], coverage: Option<Coverage>, weight: Option<WordWeight>) -> Companion {
         let signed = weight.map(|weight| (SignedWord::new(word), weight, Signature::of_repeated(word)));
-        let vocabulary = self.table.segments.last().and_then(|newest| newest.segment.vocabulary.get());
-        let coverage = vocabulary.and_then(|vocabulary| vocabulary.coverage(driver, word)).unwrap_or_default();
-        Companion { term: Term::from_bytes(word), coverage, signed }
+        Companion { term: Term::from_bytes(word), coverage: coverage.unwrap_or_default(), signed }
     }
 }
 

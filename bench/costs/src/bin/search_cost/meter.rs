@@ -1,7 +1,7 @@
 //! Runs one search's steps on the spot, encoded and decoded as on a network, and counts what the held groups' passes take.
 
 use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, IndexId, Seq};
-use epochal_search::{Answer, FilterCache, Groups, Peers, Plan, Step, answer};
+use epochal_search::{Answer, FilterCache, Groups, Peers, Step, answer};
 use epochal_store::{Snapshot, rows_read};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -239,7 +239,7 @@ impl Groups for Meter<'_> {
         Ok(sources)
     }
 
-    fn note_plan(&self, plan: &Plan) {
+    fn note_plan(&self, plan: &dyn std::fmt::Display) {
         if self.notes_plans {
             self.tally.lock().plans += &format!("; {plan}");
         }
