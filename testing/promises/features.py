@@ -3,7 +3,7 @@
 Most go to the index `market`, whose writes are part of the model. Half of its titles are long enough to have positions. It is loaded,
 edited and searched from the start, as is `leaflets`, so it also meets the upgrade. The other workloads wait until `prepare` has prepared for them.
 """
-import bisect, contextlib, itertools, math, threading, time
+import bisect, contextlib, hashlib, itertools, json, math, threading, time
 import catalogue, oracle
 from catalogue import KEYWORD, LONG
 from client import is_definite
@@ -299,7 +299,43 @@ def indexes_are_deleted_by_a_pattern(stage):
     stage.count(pattern, 1)
 
 
+def a_bulk_comes_in_instalments(stage):
+    """Each counter is raised three times, far apart. The receipts between have generated ids. The first tries have too little time."""
+    def summary(answer):
+        results = [result for item in answer["items"] for result in item.values()]
+        raises = [results[2 * n::2 * counters] for n in range(counters)]
+        epochs = [result["_epoch"] for result in results]
+        return {"errors": answer["errors"], "digest": hashlib.sha256(json.dumps(results).encode()).hexdigest(), "ids": len({result["_id"] for result in results}),
+                "ends_at_its_epoch": answer["epoch"] == max(epochs), "epoch": answer["epoch"],
+                "in_order": all([(it.get("_version"), it["_epoch"]) for it in own] == [(v, own[0]["_epoch"]) for v in (1, 2, 3)] for own in raises)}
+
+    def look(twin):
+        halves = {"query": {"range": {"raised": {"lt": 3}}}}
+        twin.call("episode read", "POST", f"/{index}/_count", halves, reads=True, **stage.expect(count=0))
+        if twin.random.random() < 0.1:
+            twin.call(*request, key=key, timeout=twin.random.uniform(0.3, 1.5), **about)
+        time.sleep(0.05)
+
+    counters, key = 500, f"key-{stage.client.unique()}"
+    index, pad = stage.create(1, {"mappings": {"dynamic": False, "properties": {"raised": LONG, "n": LONG}}}), "x" * stage.random.choice([7500, 7500, 20_000])
+    lines = [line for n in range(3 * counters) for line in (
+        {"update": {"_id": str(n % counters)}}, {"script": RAISE, "upsert": {"raised": 1}}, {"index": {}}, {"n": n, "pad": pad})]
+    request = "episode write", "POST", f"/{index}/_bulk", "".join(json.dumps(line) + "\n" for line in lines).encode()
+    about = {"keep_body": False, "keep_answer": summary, **stage.expect(errors=False, ids=4 * counters, ends_at_its_epoch=True, in_order=True)}
+    stage.write("POST", f"/{index}/_bulk?atomic=true", request[-1], timeout=10, keep_body=False, may=[413], **stage.expect(413))
+    stage.count(index, 0)
+    with stage.beside(look):
+        for _ in range(3):
+            stage.client.call(*request, key=key, timeout=stage.random.uniform(0.1, 0.6), **about)
+        if not is_definite(stage.client.insist(*request, key=key, timeout=20, **about)):
+            raise Unsure
+    sums = {name: {"sum": {"field": name}} for name in ("raised", "n")}
+    stage.read("POST", f"/{index}/_search", {"size": 0, "aggs": sums},
+               **stage.expect(hits={"total": {"value": 4 * counters}}, aggregations={"raised": {"value": 3 * counters}, "n": {"value": sum(range(3 * counters))}}))
+
+
 STORIES_OF_VERSION_10 = itertools.cycle([
+    ("instalments", a_bulk_comes_in_instalments),
     ("source-hidden", excluded_fields_are_hidden), ("shared-statistics", indexes_share_their_statistics), ("excluded-alias", an_alias_is_excluded),
     ("conditional-headers", a_write_has_a_conditional_header), ("delete-by-pattern", indexes_are_deleted_by_a_pattern)])
 

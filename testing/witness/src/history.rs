@@ -115,7 +115,7 @@ pub struct Extras {
     /// Run the cluster with certificates and keys
     #[arg(long, conflicts_with = "urls")]
     pub tls: bool,
-    /// Also send bulks of 10,000 documents and up to 97 MB
+    /// Also send bulks of 10,000 documents and up to 10 MB
     #[arg(long, conflicts_with = "overload")]
     #[serde(default)]
     pub bulks: bool,

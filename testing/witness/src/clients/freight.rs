@@ -1,4 +1,4 @@
-//! Bulks of up to nearly the largest size that is allowed, and searches that would show a part of one.
+//! Bulks of up to nearly the largest size that has one epoch, and searches that would show a part of one.
 
 use serde_json::json;
 
@@ -10,8 +10,8 @@ pub const BULK_DOCUMENTS: usize = 10_000;
 const TURNS: usize = 3;
 /// One lets a bulk finish, and the other often ends while it is under way.
 pub const TIMEOUTS_MS: [u64; 2] = [30_000, 1500];
-/// For each document, which makes bulks of about 3, 23 and 97 MB.
-const PADDINGS: [usize; 3] = [0, 2000, 9400];
+/// For each document, which makes bulks of about 3, 6 and 10 MB.
+const PADDINGS: [usize; 3] = [0, 350, 680];
 
 pub fn write(mut client: Client) {
     let workload = client.workload;
