@@ -30,3 +30,4 @@ Neither seed replays on the cured code, so each has a directed story in its plac
 | A continuous backup is started anew | A story ends its task twice, beneath the API, and restores from the third. |
 | Columns that few rows have | The 60,000 documents are back as a second case. They take 1.6 MB, in eight chunks. |
 | Both copies of the tenures | A story damages them on every replica. Each counts the damage, goes by its ballot, and finds the file mended at the next start. |
+| The catalogue's excuses | They look at every field that was searched, refuse an added hit with none of the words or their synonyms, and may cover 3% of the searches. Sloppy phrases that repeat a word are no longer excused, and a doubled word may change a score by less than twice. Of 4,750 searches of seed 7701, none differed and 19 were excused. |

@@ -15,6 +15,9 @@ from analyzers import send
 
 RECORD = Path(__file__).parent / "../../crates/epochal/tests/api/recorded/catalogue.ndjson"
 
+# Of the searches under one pair of analyzers.
+MAX_EXCUSED = 0.03
+
 SINGLE = ["sofa, couch, settee", "grey, gray", "rug, carpet", "telly => tv"]
 SEVERAL = SINGLE + ["nightstand, bedside table", "tv, television set", "dresser, chest of drawers", "ny, new york, big apple city",
                     "retinol, vitamin a", "lounger => deck chair"]
@@ -127,7 +130,7 @@ def excuse(kept, asked, whole, text, kind):
         return "a stop word before a synonym"
     if is_long and is_phrase and {"graph", "forms"} & {*asked} and (re.search("gram", kind) or kept and in_shingles):
         return "readings in shingles"
-    if {"graph", "flat"} & {*kept} and (is_long and (is_phrase or "prefix" in kind) or "slop" in kind and len({*text.split()}) < len(stop_words)):
+    if {"graph", "flat"} & {*kept} and is_long and (is_phrase or "prefix" in kind):
         return "indexed synonyms of several words"
     return None
 
@@ -137,9 +140,27 @@ def scores(url, index, query):
     return str(answer["error"])[:200] if "error" in answer else {hit["_id"]: hit["_score"] for hit in answer["hits"]["hits"]}
 
 
-def repeats_a_word(url, index, product, text):
+def fields_of(kind, query):
+    """The texts that a search looks at. `box` is the title again."""
+    if kind.startswith("all"):
+        (options,) = query.values()
+        return ["title"] if "box*" in options.get("fields", []) else ["title", "about"]
+    return ["about" if "about" in kind else "title"]
+
+
+def may_be_found(product, fields, text):
+    """Whether some word of a product begins like one of a text's, or has a rule of synonyms in common with it."""
+    def related(words):
+        rules = [set(re.findall(r"\w+", rule)) for rule in SEVERAL]
+        return {*words, *(word for rule in rules if any(it.startswith(tuple(words)) for it in rule) for word in rule)}
+
+    has = " ".join(product[field] for field in [*fields, "brand"]).split()
+    return any(word.startswith(wanted.rstrip("s") or wanted) for wanted in related(text.split()) for word in has)
+
+
+def repeats_a_word(url, index, product, fields, text):
     """Whether its synonyms give a product one of a text's words twice at one position, which Lucene counts twice."""
-    for field in "title", "about":
+    for field in fields:
         tokens = send(url, "POST", f"/{index}/_analyze", {"field": field, "text": product[field]})["tokens"]
         places = [(it["token"], it["position"]) for it in tokens if it["token"] in text.split()]
         if len(set(places)) < len(places):
@@ -204,8 +225,10 @@ def compare(urls, name, args):
 
     kinds, excused, record = collections.defaultdict(list), collections.Counter(), []
     for (whole, text, kind, query), (theirs, ours) in zip(searches, answers):
-        def text_of(key, kind=kind):
-            return products[int(key)]["about" if "about" in kind else "title"]
+        fields = fields_of(kind, query)
+
+        def text_of(key, fields=fields):
+            return " | ".join(products[int(key)][field] for field in fields)
 
         if "Can only use span prefix queries" in str(theirs) and not isinstance(ours, str):
             excused["refused by OpenSearch"] += 1
@@ -217,13 +240,15 @@ def compare(urls, name, args):
                 right = hits_of_readings(urls[0], index, text, kind, query)
                 theirs, ours = (dict.fromkeys(it, 1) for it in [theirs.keys() & ours.keys() | right & {*theirs, *ours}, ours])
             else:
-                # Even so, a text that has the very words must be found if OpenSearch finds it.
+                # Even so, a text that has the very words must be found if OpenSearch finds it, and none without any of them.
+                strangers = {key: 1 for key in ours.keys() - theirs.keys() if not may_be_found(products[int(key)], fields, text)}
                 typed = f" {text}" if "prefix" in kind else f" {text} "
                 theirs = {key: 1 for key in theirs if typed in f" {text_of(key)} "}
-                ours = {key: 1 for key in ours if key in theirs}
+                ours = {key: 1 for key in ours if key in theirs} | strangers
         elif re.search("phrase|slop", kind) and (difference(theirs, ours) or [None])[0] == "scores":
-            unlike = [key for key in theirs if difference({key: theirs[key]}, {key: ours[key]})]
-            repeating = [key for key in unlike if repeats_a_word(urls[0], index, products[int(key)], text)]
+            # BM25 gives twice the frequency less than twice the score.
+            unlike = [key for key in theirs if difference({key: theirs[key]}, {key: ours[key]}) and theirs[key] / 2 < ours[key] < theirs[key] * 2]
+            repeating = [key for key in unlike if repeats_a_word(urls[0], index, products[int(key)], fields, text)]
             excused["a word twice at one position"] += bool(repeating)
             ours |= {key: theirs[key] for key in repeating}
         elif theirs and isinstance(theirs, dict):
@@ -234,6 +259,8 @@ def compare(urls, name, args):
             kinds[kind, what].append((json.dumps(query), shown))
     for url in [] if args.keep else urls:
         send(url, "DELETE", f"/{index}", None)
+    if excused.total() > MAX_EXCUSED * len(searches) + 5:
+        kinds["any", "too many are excused"].append(("", ""))
     unlike = sum(map(len, kinds.values()))
     print(f"{name}: {unlike} of {len(searches)} differ, beside {dict(+excused) or 'none'} that may")
     for (kind, what), cases in sorted(kinds.items()):
