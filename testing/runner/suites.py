@@ -82,6 +82,9 @@ def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> lis
             return [check(suite, 390, "promises/check.py", "--upgrade-from", program_of(LAST_RELEASE), "--seconds", "180")]
         case "checker":
             return [check(suite, 360, "checker/check.py", "--resize", "--huge", "2")]
+        case "shadow":
+            old = program_of(LAST_RELEASE)
+            return [Job(suite, [*WITH_OWN_NETWORK, *script("shadow/run", old, "--upgrade-from", old, "--seed", str(seed))], 240)]
         case "differential":
             command = [str(ROOT / "testing/differential/run"), "--seed", str(seed)]
             return [Job(suite, command, 180, share=0.5, environment={"EPOCHAL": program, "PORT": str(port)})]
