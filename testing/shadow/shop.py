@@ -3,21 +3,25 @@ import itertools
 
 SYLLABLES = "ba be ca co da di el en fa ga in ka la le li lo ma mi na no or pa ra re ri sa se st ta te to ul va é ü 2 木".split()
 COLOURS = "red green blue black white grey oak pine".split()
+DIMENSION = 24
 KEYWORD = {"type": "keyword"}
 
 
 def definition(options):
-    """The options are some of `index_prefixes`, `index_phrases` and `box`."""
+    """The options are some of `index_prefixes`, `index_phrases`, `box` and `vectors`."""
     text = {"type": "text"} | {name: value for name, value in [("index_prefixes", {}), ("index_phrases", True)] if name in options}
     fields = {"title": text, "about": text, "brand": {"type": "text", "fields": {"raw": KEYWORD}}, "tags": KEYWORD | {"doc_values": False},
               "category": KEYWORD, "seller": KEYWORD, "colour": KEYWORD, "code": KEYWORD, "price": {"type": "integer"}, "rank": {"type": "integer"},
               "stars": {"type": "float"}, "box": {"type": "search_as_you_type"} if "box" in options else {"type": "text"}}
+    if "vectors" in options:
+        fields["look"] = {"type": "knn_vector", "dimension": DIMENSION}
     aliases = {"shop-sale": {"filter": {"term": {"tags": "sale"}}}}
     return {"settings": {"number_of_shards": 24}, "mappings": {"properties": fields}, "aliases": aliases}
 
 
 class Shop:
-    def __init__(self, draw, size):
+    def __init__(self, draw, size, options):
+        self.centres = [[draw.randrange(-40, 40) for _ in range(DIMENSION)] for _ in range(50 * ("vectors" in options))]
         self.draw, self.size, self.listings, self.recent, self.hot_tag = draw, size, {}, [], None
         self.words = list(dict.fromkeys(self.new_word() for _ in range(size // 2 + 1000)))
         self.weights = list(itertools.accumulate(1 / (rank + 2) for rank in range(len(self.words))))
@@ -38,11 +42,17 @@ class Shop:
         tags = [f"t{self.skewed(2000)}" for _ in range(self.draw.randrange(4))] + ["sale"] * (self.draw.random() < 0.3)
         return tags + [self.hot_tag] * bool(self.hot_tag and self.draw.random() < 0.6)
 
+    def look(self):
+        """Its values are exact as floats, and some listings have the same."""
+        spread = self.draw.choice([0, *[20] * 9])
+        return [(value + self.draw.randint(-spread, spread)) / 8 for value in self.draw.choice(self.centres)]
+
     def listing(self):
         draw, title = self.draw, self.text(1, 9)
         sure = {"title": title, "tags": self.tags(), "category": f"c{self.skewed(60)}", "seller": f"s{self.skewed(self.size // 4)}", "rank": draw.randrange(10**6)}
         likely = {"about": self.text(3, draw.choice([10, 20, 60])), "brand": self.words[50 + self.skewed(400)], "box": title, "price": self.skewed(5000),
                   "colour": draw.sample(COLOURS, draw.randint(1, 3)), "stars": draw.randrange(11) / 2, "code": self.new_word()}
+        likely |= {"look": self.look()} if self.centres else {}
         return sure | {name: value for name, value in likely.items() if draw.random() < 0.8}
 
     def put(self, key):
@@ -61,7 +71,11 @@ class Shop:
             del self.listings[key]
         else:
             patch = draw.choice([{"price": self.skewed(5000)}, {"tags": self.tags()}, {"title": self.text(1, 9)}, {"seller": f"new{draw.randrange(10**5)}"}])
-            self.listings[key], lines = old | patch, [{"update": {"_id": key}}, {"doc": patch}]
+            if self.centres and draw.random() < 0.3:
+                patch = {"look": draw.choice([self.look(), self.look(), old.get("look"), None])}
+            (name, value), = patch.items()
+            script = {"source": f"ctx._source.{name} = params.value", "params": {"value": value}}
+            self.listings[key], lines = old | patch, [{"update": {"_id": key}}, draw.choice([{"doc": patch, "detect_noop": False}, {"script": script}])]
         self.recent = [*self.recent[-200:], *filter(None, [old, self.listings.get(key)])]
         return lines
 
@@ -128,6 +142,16 @@ class Shopper:
             ("query string", {"simple_query_string": {"query": f'{self.mistype(words[0])}~1 "{text}" {typed}*', "fields": ["title", "about"], **some(default_operator=["and"])}}),
         ])
 
+    def vectors(self, listing):
+        draw, vector = self.draw, listing.get("look") or self.draw.choice(self.shop.centres)
+        some = {"bool": {"filter": [self.filter(listing), {"exists": {"field": "look"}}]}}
+        nearest = {"knn": {"look": {"vector": vector, "k": draw.choice([1, 10, 100]), **draw.choice([{}, {"filter": some}, {"filter": self.words(listing)[1]}])}}}
+        few = {"bool": {"filter": [some, {"term": {"category": listing["category"]}}]}}
+        exact = {"lang": "knn", "source": "knn_score", "params": {"field": "look", "query_value": vector, "space_type": "l2"}}
+        painless = {"source": "1 / (1 + l2Squared(params.look, doc['look']))", "params": {"look": vector}}
+        return draw.choice([*[("nearest", nearest)] * 4, ("nearest or words", {"bool": {"should": [nearest, self.words(listing)[1]]}}),
+                            *(("exact vectors", {"script_score": {"query": few, "script": script}}) for script in (exact, painless))])
+
     def facets(self, listing):
         draw, some = self.draw, self.some
 
@@ -144,7 +168,7 @@ class Shopper:
 
     def search(self):
         draw, listing = self.draw, self.listing()
-        kind, query = self.words(listing)
+        kind, query = (self.vectors if self.shop.centres and draw.random() < 0.6 else self.words)(listing)
         if draw.random() < 0.5:
             query = {"bool": {"must": [query], "filter": [self.filter(listing) for _ in range(draw.randint(1, 2))], **self.some(must_not=[[self.filter(self.listing())]])}}
         query = draw.choice([*[query] * 12, {"function_score": {"query": query, "field_value_factor": {"field": "rank", "modifier": "log1p"}}},
@@ -152,7 +176,7 @@ class Shopper:
                              {"bool": {"must": [self.words(listing)[1]], draw.choice(["must", "should", "must_not", "filter"]): [query]}}])
         order = draw.choice([*[{}] * 8, {"sort": [{"rank": "desc"}]}, {"sort": [{"price": "asc"}, "_score"]}, {"sort": [{"seller": "asc"}], "track_scores": True},
                              {"collapse": {"field": "seller"}}, {"min_score": draw.choice([2.003, 5.003])}, {"sort": [{"rank": "desc"}], "search_after": [listing["rank"]]}])
-        body = {"query": query, "size": draw.choice([1, 10, 24, 100]), "version": True, "_source": ["title", "price"], **order,
+        body = {"query": query, "size": draw.choice([1, 10, 24, 100]), "version": True, "_source": draw.choice([["title", "price"], ["title", "look"], True]), **order,
                 **self.some(track_total_hits=[True, False, 5, 1000])}
         if draw.random() < 0.3:
             body |= {"aggs": self.facets(listing), **self.some(post_filter=[self.filter(listing)], size=[0])}
