@@ -1,8 +1,8 @@
 """A shop's listings, edits and searches. Its words are built from few syllables, so that most have many near misses."""
 import itertools
 
-SYLLABLES = "ba be ca co da di el en fa ga in ka la le li lo ma mi na no or pa ra re ri sa se st ta te to ul va é ü 2 木".split()
-COLOURS = "red green blue black white grey oak pine".split()
+SYLLABLES = ["ba", "be", "ca", "co", "da", "di", "el", "en", "fa", "ga", "in", "ka", "la", "le", "li", "lo", "ma", "mi", "na", "no", "or", "pa", "ra", "re", "ri", "sa", "se", "st", "ta", "te", "to", "ul", "va", "é", "ü", "2", "木"]
+COLOURS = ["red", "green", "blue", "black", "white", "grey", "oak", "pine"]
 DIMENSION = 24
 KEYWORD = {"type": "keyword"}
 
