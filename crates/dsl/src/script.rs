@@ -54,7 +54,11 @@ impl<'a> Script<'a> {
             return Err(Failure::malformed("the [params] of a [script] must be an object"));
         }
         let source = resolve(source, id, lang, meter)?.and_then(|source| {
-            epochal_script::compile(&source)?.check_variables(&["ctx"])?;
+            let program = epochal_script::compile(&source)?;
+            program.check_variables(&["ctx"])?;
+            if program.compares_vectors() {
+                return Err(ErrorKind::Script.because("only the script of a search can compare vectors"));
+            }
             Ok(source)
         });
         Ok(Script { source, params })
@@ -107,6 +111,9 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     let source = resolve(source, id, lang, meter)??;
     meter.spend(Runner::idle_bytes(&source, &params))?;
     let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
+    if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
+        return Err(ErrorKind::Script.because("a function of vectors needs a field of type [knn_vector]").into());
+    }
     meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
     Ok(script.into())
 }
@@ -120,10 +127,15 @@ pub fn for_engine(script: Json, result: ScriptResult, schema: &Schema, meter: Me
             "only the scripts of sorts and of [script_fields] can read [_id] or [_source]; use a field's doc values";
         return Err(ErrorKind::Script.because(reason).into());
     }
+    let reads_vectors = script.reads_vectors.0;
+    if reads_vectors && result == ScriptResult::Match {
+        let reason = "a script that filters cannot read a vector; use [exists], or a [script_score] with a [min_score]";
+        return Err(ErrorKind::Script.because(reason).into());
+    }
     // A group may run it before the key's filter is decided. It could then tell of a hidden document by running out of steps.
     let runs_on_hits =
         matches!(result, ScriptResult::Number | ScriptResult::Text) && (script.reads_documents || script.reads_score);
-    if meter.hides_documents && !runs_on_hits {
+    if meter.hides_documents && !runs_on_hits && !reads_vectors {
         let reason = "a [script] that filters, scores or sorts by doc values is refused to an API key with a filter";
         return Err(ErrorKind::Forbidden.because(reason).into());
     }

@@ -446,6 +446,7 @@ pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> 
 /// The type of a field that is to be sorted or aggregated on.
 pub fn kind_with_doc_values(field @ Field { name, kind, doc_values, .. }: &Field) -> Result<FieldKind> {
     let why = match kind {
+        _ if field.vector().is_some() => "it holds vectors",
         _ if field.variety().is_some_and(Variety::is_structured) => "it holds features or completions",
         FieldKind::GeoPoint => "it is a geo_point; sort by [_geo_distance]",
         _ if *doc_values => return Ok(*kind),

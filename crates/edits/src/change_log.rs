@@ -71,6 +71,10 @@ impl Recorder {
         }
     }
 
+    pub fn keeps_old(&self) -> bool {
+        self.recording.keeps_old
+    }
+
     pub fn add(&mut self, mut change: LoggedChange, original_seq: Option<Seq>) {
         if self.has_originals != original_seq.is_some() {
             self.end_block();

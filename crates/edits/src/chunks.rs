@@ -79,6 +79,7 @@ impl Editor<'_> {
             let edited = paid.map_or_else(|| apply(self, chunk, budget), |(edited, _)| edited);
             chunk.places.iter().zip(edited.outcomes).for_each(|(&place, outcome)| outcomes[place] = Some(outcome));
             whole.documents.extend(edited.documents);
+            whole.vectors.extend(edited.vectors);
             whole.change_log.extend(edited.change_log);
             whole.feeds.extend(edited.feeds);
         }

@@ -96,11 +96,9 @@ fn effect_of<'a>(
         | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
         (Action::Update(update), _, Some((old, source))) => {
             check_size(update.patch)?;
-            // Only a new version tells the copy that a client wants the document as it is.
-            let detects_noop = update.detect_noop && copy_began.is_none_or(|began| old.stamp.epoch >= began);
             Ok(match merge_metered(source, update.patch, meter)? {
                 Some(merged) => Effect::Store(merged.into()),
-                None if !detects_noop => Effect::Store(source.to_vec().into()),
+                None if !detects_noop(&update, old, copy_began) => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),
             })
         }
@@ -121,6 +119,11 @@ fn effect_of<'a>(
         }
         (Action::Delete, ..) => Ok(Effect::Delete),
     }
+}
+
+/// Only a new version tells a copy that a client wants the document as it is.
+pub(crate) fn detects_noop(update: &Update<&[u8]>, old: &Version, copy_began: Option<Epoch>) -> bool {
+    update.detect_noop && copy_began.is_none_or(|began| old.stamp.epoch >= began)
 }
 
 pub(crate) fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) -> Result<u64, Error> {
@@ -144,9 +147,13 @@ pub(crate) fn mirrors(item: &ItemRef) -> bool {
 }
 
 pub(crate) fn check_size(source: &[u8]) -> Result<(), Error> {
-    if source.len() <= MAX_SOURCE_BYTES {
+    check_bytes(source.len())
+}
+
+pub(crate) fn check_bytes(bytes: usize) -> Result<(), Error> {
+    if bytes <= MAX_SOURCE_BYTES {
         return Ok(());
     }
-    let reason = format!("the document is too large: {} bytes, and the limit is {MAX_SOURCE_BYTES}", source.len());
+    let reason = format!("the document is too large: {bytes} bytes, and the limit is {MAX_SOURCE_BYTES}");
     Err(ErrorKind::IllegalArgument.because(reason))
 }

@@ -1,9 +1,10 @@
 //! How a partition's store holds documents, and how they are read back.
 //!
-//! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
+//! A document is a row whose one term is its id. Its blob is the id, any routing, any filings of [vectors](crate::vectors), and then the source. A deleted
 //! document leaves a *tombstone*, a row with no source, which remembers its version number for a while. One that a
 //! restore or a copy may come to is kept for much longer, but then means nothing to anybody else.
 
+use crate::vectors::{self, Vectors};
 use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_model::{
@@ -17,7 +18,7 @@ use std::{borrow::Cow, cell::Cell, ops::Range, time::Duration};
 
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
-const ID_LENGTH: ColumnId = ColumnId(2);
+pub(crate) const ID_LENGTH: ColumnId = ColumnId(2);
 /// Only a tombstone has this: the log time until which it carries the version on.
 const DELETED_UNTIL: ColumnId = ColumnId(3);
 const ROUTING_LENGTH: ColumnId = ColumnId(4);
@@ -32,10 +33,13 @@ const KEPT_SEQ: ColumnId = ColumnId(7);
 const ORIGINAL_EPOCH: ColumnId = ColumnId(8);
 /// It is 1 if the `WRITTEN_SEQ` is a [`KeptSeq::Mirrored`]. Other rows lack it.
 const KEEPS_WRITTEN_SEQ: ColumnId = ColumnId(9);
+/// Only a document with [vectors] has these two: the seq of their row, and the bytes of their filings.
+const VECTORS_SEQ: ColumnId = ColumnId(10);
+const FILINGS_LENGTH: ColumnId = ColumnId(11);
 
 /// All of those.
 pub fn columns() -> impl Iterator<Item = ColumnId> {
-    (0..=KEEPS_WRITTEN_SEQ.0).map(ColumnId)
+    (0..=FILINGS_LENGTH.0).map(ColumnId)
 }
 
 /// The ten minutes promised, and some slack.
@@ -48,6 +52,8 @@ const MAX_TOMBSTONE_TTL: Duration = Duration::from_secs(36_500 * 24 * 60 * 60);
 const COST_STEP: u64 = 1024;
 /// Roughly, for a source of ordinary text. It tells the size of a document without reading it.
 const COST_OF_A_BYTE: usize = 64;
+/// It stands for a vector while a filter is tried on a source. If a source has it anyway, that only costs time.
+const MARK_OF_A_VECTOR: &str = "[-0e-00]";
 const FULL_FETCH_BYTES: usize = 1 << 20;
 /// In bytes scanned: a few milliseconds. So a fetch ends soon after its read has, since the gateway asks for no more.
 const FULL_FETCH_WORK: usize = 2 << 20;
@@ -61,15 +67,32 @@ pub struct Version<'a> {
     pub(crate) cost: u64,
     /// The one that it was written with.
     pub routing: Option<Cow<'a, [u8]>>,
-    /// `None` if it is deleted.
+    /// `None` if it is deleted. If there are `vectors`, it has gaps in their places. Other crates see no such version.
     pub source: Option<Cow<'a, [u8]>>,
+    pub(crate) vectors: Option<Vectors<'a>>,
 }
 
 impl Version<'_> {
     /// A copy that borrows nothing.
     pub fn owned(&self) -> Version<'static> {
         let own = |text: &Option<Cow<[u8]>>| text.as_deref().map(|text| text.to_vec().into());
-        Version { routing: own(&self.routing), source: own(&self.source), ..*self }
+        let vectors = self.vectors.as_ref().map(Vectors::owned);
+        Version { routing: own(&self.routing), source: own(&self.source), vectors, ..*self }
+    }
+
+    pub(crate) fn borrowed(&self) -> Version<'_> {
+        Version {
+            routing: self.routing.as_deref().map(Cow::Borrowed),
+            source: self.source.as_deref().map(Cow::Borrowed),
+            vectors: self.vectors.as_ref().map(Vectors::borrowed),
+            ..*self
+        }
+    }
+
+    /// The same, with its vectors in its source.
+    pub(crate) fn whole(&self, snapshot: &Snapshot) -> Version<'_> {
+        let Some((vectors, lean)) = self.vectors.as_ref().zip(self.source.as_ref()) else { return self.borrowed() };
+        Version { source: Some(vectors.splice(lean, snapshot).into()), vectors: None, ..self.borrowed() }
     }
 }
 
@@ -147,6 +170,11 @@ pub(crate) fn store(
                 rows.number(ROUTING_LENGTH, routing.len() as i64);
                 rows.blob(routing);
             }
+            if let Some(Vectors { seq, filings, .. }) = &version.vectors {
+                rows.number(VECTORS_SEQ, *seq as i64);
+                rows.number(FILINGS_LENGTH, filings.len() as i64);
+                rows.blob(filings);
+            }
             rows.blob(source);
         }
         None => {
@@ -166,14 +194,16 @@ pub struct Stored<'a> {
     kept_seq: Option<KeptSeq>,
     id_length: usize,
     routing_length: usize,
+    pub(crate) vectors_seq: Option<Seq>,
+    filings_length: usize,
     deleted_until: Option<LogTime>,
 }
 
 impl<'a> Stored<'a> {
     /// Reads the columns of a document's row.
     pub fn of(row: Row<'a>) -> Stored<'a> {
-        let [version, epoch, id_length, routing_length, written_seq, steps, kept_seq] =
-            row.numbers([VERSION, EPOCH, ID_LENGTH, ROUTING_LENGTH, WRITTEN_SEQ, COST, KEPT_SEQ]);
+        let [version, epoch, id_length, routing_length, written_seq, steps, kept_seq, vectors_seq] =
+            row.numbers([VERSION, EPOCH, ID_LENGTH, ROUTING_LENGTH, WRITTEN_SEQ, COST, KEPT_SEQ, VECTORS_SEQ]);
         let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
         let original_epoch = written_seq.and_then(|_| row.number(ORIGINAL_EPOCH)).map(|epoch| Epoch(epoch as u64));
         let mirrored = || original_epoch.and_then(|_| row.number(KEEPS_WRITTEN_SEQ)).map(|_| KeptSeq::Mirrored(seq));
@@ -186,12 +216,29 @@ impl<'a> Stored<'a> {
             kept_seq: kept_seq.map(|seq| KeptSeq::Reissued(seq as Seq)).or_else(mirrored),
             id_length: required(id_length) as usize,
             routing_length: routing_length.unwrap_or(0) as usize,
+            vectors_seq: vectors_seq.map(|seq| seq as Seq),
+            filings_length: vectors_seq.map_or(0, |_| number(&row, FILINGS_LENGTH) as usize),
             deleted_until: deleted_until.map(|until| LogTime(until as u64)),
         }
     }
 
+    /// Its version with its whole source, unless it is a tombstone which has expired. The row is of this snapshot.
+    pub fn whole_version(&self, snapshot: &Snapshot, now: LogTime) -> Option<Version<'static>> {
+        Some(self.version(now, &mut Vec::new())?.whole(snapshot).owned())
+    }
+
+    /// Whether it has vectors, and its snapshot has lost them. Only a salvage meets such a row.
+    pub fn lacks_vectors(&self, snapshot: &Snapshot) -> bool {
+        self.vectors_seq.is_some_and(|seq| snapshot.vectors().and_then(|table| table.row(seq)).is_none())
+    }
+
+    /// Meets any damage that reading its vectors would.
+    pub fn verify_vectors(&self, snapshot: &Snapshot) {
+        self.vectors_seq.inspect(|&seq| _ = vectors::read(vectors::row_of(snapshot, seq), &mut Vec::new()));
+    }
+
     /// Its version, unless it is a tombstone which has expired.
-    pub fn version<'b>(&self, now: LogTime, blob: &'b mut Vec<u8>) -> Option<Version<'b>> {
+    pub(crate) fn version<'b>(&self, now: LogTime, blob: &'b mut Vec<u8>) -> Option<Version<'b>> {
         // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
         if self.deleted_until.is_some_and(|until| until <= now) {
             return None;
@@ -204,6 +251,7 @@ impl<'a> Stored<'a> {
             cost: self.cost,
             routing: texts.and_then(|texts| texts.routing).map(Cow::Borrowed),
             source: texts.map(|texts| texts.source.into()),
+            vectors: texts.and_then(|texts| self.vectors(texts)),
         })
     }
 
@@ -212,14 +260,19 @@ impl<'a> Stored<'a> {
         self.row.expiry().filter(|&expiry| expiry > now).map(|_| self.stamp)
     }
 
+    fn vectors<'b>(&self, texts: Texts<'b>) -> Option<Vectors<'b>> {
+        self.vectors_seq.map(|seq| Vectors { seq, filings: texts.filings.into(), unstored: None })
+    }
+
     /// Reads its blob into a buffer, unless it is a tombstone.
     fn texts<'b>(&self, blob: &'b mut Vec<u8>) -> Option<Texts<'b>> {
         self.deleted_until.is_none().then(|| {
             blob.clear();
             self.row.blob(blob);
             let (id, rest) = blob.split_at(self.id_length);
-            let (routing, source) = rest.split_at(self.routing_length);
-            Texts { id, routing: (!routing.is_empty()).then_some(routing), source }
+            let (routing, rest) = rest.split_at(self.routing_length);
+            let (filings, source) = rest.split_at(self.filings_length);
+            Texts { id, routing: (!routing.is_empty()).then_some(routing), filings, source }
         })
     }
 }
@@ -229,6 +282,7 @@ impl<'a> Stored<'a> {
 struct Texts<'a> {
     id: &'a [u8],
     routing: Option<&'a [u8]>,
+    filings: &'a [u8],
     source: &'a [u8],
 }
 
@@ -269,7 +323,7 @@ pub fn highest_cost(snapshot: &Snapshot) -> u64 {
     steps.fold(0, i64::max) as u64 * COST_STEP
 }
 
-/// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
+/// The source of a row that a client's write made, without its vectors. Tombstones and reissued documents have none to give.
 pub fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     let is_mirrored = |stored: &Stored| stored.stamp.original_epoch.is_some() && stored.kept_seq.is_none();
     let stored = Some(Stored::of(*row)).filter(|stored| stored.stamp.seq == row.seq() || is_mirrored(stored))?;
@@ -285,7 +339,7 @@ pub fn fetch(
     now: Option<LogTime>,
 ) -> Vec<Option<Document>> {
     let work = Cell::new(0);
-    let mut read = reader(filter, &work);
+    let mut read = reader(snapshot, filter, &work);
     let ids = wanted
         .iter()
         .filter_map(|it| if let Wanted::Id(id) | Wanted::IdOrDelete(id) = it { Some(id.as_bytes()) } else { None });
@@ -318,10 +372,11 @@ pub fn fetch(
 
 /// The first documents whose versions are among some seqs, until they take about so many bytes.
 pub fn scan(snapshot: &Snapshot, seqs: Range<Seq>, max_bytes: usize) -> Page {
-    scan_where(snapshot, seqs, max_bytes, |_, _| true)
+    let work = Cell::new(0);
+    page_of(snapshot, seqs, max_bytes, |_| false, reader(snapshot, &SourceFilter::All, &work))
 }
 
-/// The same, of those that are wanted, given each one's id and the seq of its row.
+/// The same, of those that are not [incomplete](Stored::lacks_vectors) and are wanted, given each one's id and the seq of its row.
 pub fn scan_where(
     snapshot: &Snapshot,
     seqs: Range<Seq>,
@@ -330,8 +385,11 @@ pub fn scan_where(
 ) -> Page {
     let whole = SourceFilter::default();
     let work = Cell::new(0);
-    let mut read = reader(&whole, &work);
-    page_of(snapshot, seqs, max_bytes, |_| false, |row| read(row).filter(|document| is_wanted(&document.id, row.seq())))
+    let mut read = reader(snapshot, &whole, &work);
+    let is_incomplete = |row: Row| Stored::of(row).lacks_vectors(snapshot);
+    page_of(snapshot, seqs, max_bytes, is_incomplete, |row| {
+        read(row).filter(|document| is_wanted(&document.id, row.seq()))
+    })
 }
 
 /// Like [`scan`], of what had been written by an epoch, with a document that has no source for each tombstone that has not expired.
@@ -343,7 +401,7 @@ pub fn scan_to_mirror(
     now: LogTime,
 ) -> Page {
     let work = Cell::new(0);
-    let mut read = reader(&SourceFilter::All, &work);
+    let mut read = reader(snapshot, &SourceFilter::All, &work);
     let is_newer = |row: Row| row.number(EPOCH).is_some_and(|epoch| epoch as u64 > written_by.0);
     page_of(snapshot, seqs, max_bytes, is_newer, |row| read(row).or_else(|| delete_in(row, now)))
 }
@@ -384,7 +442,7 @@ fn page_of(
 /// The first documents whose versions are among some seqs, until there are so many or they take about so many bytes.
 pub fn list_old(snapshot: &Snapshot, seqs: Range<Seq>, max_ids: usize, max_bytes: usize) -> OldDocuments {
     let work = Cell::new(0);
-    let mut read = reader(&SourceFilter::Nothing, &work);
+    let mut read = reader(snapshot, &SourceFilter::Nothing, &work);
     let mut old = OldDocuments { ids: Vec::new(), next: None };
     let mut bytes = 0;
     for row in snapshot.rows_in(seqs) {
@@ -404,20 +462,36 @@ pub fn list_old(snapshot: &Snapshot, seqs: Range<Seq>, max_ids: usize, max_bytes
 }
 
 /// Gives a row's document, unless it is a tombstone, and adds to `work` what that took.
-fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Option<Document> {
+fn reader(snapshot: &Snapshot, filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Option<Document> {
     let projection = Projection::new(filter);
     let scans = filter.scans();
     let mut blob = Vec::new();
     let mut projected = Vec::new();
     move |row| {
         let stored = Stored::of(row);
-        let Texts { id, routing, source: whole } = stored.texts(&mut blob)?;
+        let texts @ Texts { id, routing, source, .. } = stored.texts(&mut blob)?;
+        // Few searches want a hit's vectors, which may be on the disk, and are twenty times as much work as the rest.
+        let are_wanted = |vectors: &Vectors| {
+            *filter != SourceFilter::Nothing
+                && (*filter == SourceFilter::All || {
+                    projected.clear();
+                    let marked = vectors.with_marks(source, MARK_OF_A_VECTOR);
+                    work.set(work.get() + source.len() * scans);
+                    in_proportion_to(source.len() * scans, || projection.apply(&marked, &mut projected));
+                    memchr::memmem::find(&projected, MARK_OF_A_VECTOR.as_bytes()).is_some()
+                })
+        };
+        let vectors = stored.vectors(texts);
+        let is_projected = vectors.is_some();
+        let spliced = vectors.filter(are_wanted).map(|vectors| vectors.splice(source, snapshot));
+        let (whole, is_projected) = (spliced.as_deref().unwrap_or(source), is_projected && spliced.is_none());
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let cost = whole.len() * scans;
         work.set(work.get() + cost);
         // A copy takes one allocation, and no more memory than the document is charged for.
         let project = || match filter {
             SourceFilter::All => Bytes::copy_from_slice(whole),
+            _ if is_projected => Bytes::copy_from_slice(&projected),
             _ => {
                 projected.clear();
                 projection.apply(whole, &mut projected);

@@ -6,12 +6,13 @@
 
 use crate::budget::{Bill, Budget, ForOutgrown, Payer};
 use crate::change_log::{LoggedChange, Recorder};
-use crate::decision::{Effect, Rules, decide, mirrors, next_number, routing};
+use crate::decision::{Effect, Rules, decide, detects_noop, mirrors, next_number, routing};
 use crate::documents::{KeptSeq, Stamp, Stored, Version, store};
 use crate::oversight::Oversight;
 use crate::panics::{guarded, read_guarded};
 use crate::prices::{self, GroupRows};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
+use crate::vectors::{SPLICED_BYTE_COST, VectorFields, Vectors};
 use crate::{foresight, scripted};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
@@ -60,6 +61,8 @@ pub struct Edited {
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store, chunk by chunk.
     pub documents: Vec<Bytes>,
+    /// Likewise those to the index's [table of vectors](epochal_model::IndexId::vectors).
+    pub vectors: Vec<Bytes>,
     /// Likewise those to the index's change log, if it is followed.
     pub change_log: Vec<Bytes>,
     /// For each chunk, the changes for each group that has any, and then their wide rows.
@@ -70,6 +73,7 @@ pub struct Edited {
 struct Edit<'a> {
     index: &'a Index,
     head: &'a EpochHead,
+    before: &'a Snapshot,
     /// The new versions that may be needed again.
     written: HashMap<&'a str, Version<'a>>,
     /// Whether that of the present item is one of them.
@@ -80,6 +84,8 @@ struct Edit<'a> {
     budget: &'a mut Budget,
     group_rows: GroupRows,
     documents: ChangeWriter,
+    vector_fields: VectorFields<'a>,
+    vectors: ChangeWriter,
     recorder: Option<Recorder>,
     postings: Indexers,
     /// What the present item has cost beyond the most that it had to pay beforehand.
@@ -110,6 +116,7 @@ impl<'o> Editor<'o> {
         let mut edit = Edit {
             index,
             head,
+            before,
             written: HashMap::new(),
             is_needed_again: false,
             held_back: HashMap::new(),
@@ -117,6 +124,8 @@ impl<'o> Editor<'o> {
             budget,
             group_rows: GroupRows::new(index),
             documents,
+            vector_fields: VectorFields::of(&index.schema),
+            vectors: ChangeWriter::default(),
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
             postings: Indexers::with_capacity(index, items.len()).sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
             surcharge: 0,
@@ -127,7 +136,9 @@ impl<'o> Editor<'o> {
         let mut is_written_again = written_again(items).into_iter();
         for items in items.chunks(LOOKUPS) {
             let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
-            let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(Stored::of)));
+            // To a salvage, a document whose vectors are lost is lost as a whole.
+            let is_whole = |row: &Stored| self.oversight.is_none() || !row.lacks_vectors(before);
+            let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(Stored::of).filter(is_whole)));
             outcomes.extend(items.iter().zip(rows.iter().map(Option::as_ref)).map(|(&(item, payer), row)| {
                 edit.is_needed_again = is_written_again.next() == Some(true) || self.is_in_doubt(item);
                 let outcome = edit.apply_in_order(item, payer, row, self);
@@ -138,7 +149,14 @@ impl<'o> Editor<'o> {
         self.blob.clear();
         self.blob.shrink_to(MAX_RETAINED_BYTES);
         let change_log = Vec::from_iter(edit.recorder.and_then(Recorder::finish));
-        Edited { outcomes, change_log, documents: vec![edit.documents.finish()], feeds: edit.postings.finish() }
+        let vectors = Vec::from_iter(Some(edit.vectors.finish()).filter(|rows| !rows.is_empty()));
+        Edited {
+            outcomes,
+            change_log,
+            vectors,
+            documents: vec![edit.documents.finish()],
+            feeds: edit.postings.finish(),
+        }
     }
 }
 
@@ -260,7 +278,8 @@ impl<'a> Edit<'a> {
     ) {
         if let Some(oversight) = buffers.oversight.as_mut().filter(|it| it.is_in_doubt(item)) {
             let stored = row.and_then(|row| row.version(self.head.time, &mut buffers.blob));
-            oversight.conclude(self.head.epoch, item, outcome, self.written.get(item.id).or(stored.as_ref()));
+            let last = self.written.get(item.id).or(stored.as_ref()).map(|last| last.whole(self.before));
+            oversight.conclude(self.head.epoch, item, outcome, last.as_ref());
         }
     }
 
@@ -275,17 +294,16 @@ impl<'a> Edit<'a> {
         let id = item.id;
         let schema = &self.index.schema;
         let old = match self.written.get(id) {
-            Some(old) => Some(Version {
-                routing: old.routing.as_deref().map(Cow::Borrowed),
-                source: old.source.as_deref().map(Cow::Borrowed),
-                ..*old
-            }),
+            Some(old) => Some(old.borrowed()),
             None => match row {
                 Some(row) => row.version(self.head.time, &mut buffers.blob),
                 None => buffers.oversight.as_ref().and_then(|it| it.rescued(item)),
             },
         };
-        buffers.oversight.iter_mut().try_for_each(|it| it.admit(self.head.epoch, item, old.as_ref()))?;
+        let before = self.before;
+        if let Some(oversight) = &mut buffers.oversight {
+            oversight.admit(self.head.epoch, item, old.as_ref().map(|old| old.whole(before)).as_ref())?;
+        }
         let filling = self.head.being_filled.0.get(&self.index.id);
         let deletion = match &old {
             Some(old) => old.source.is_none().then_some(old.stamp),
@@ -302,21 +320,32 @@ impl<'a> Edit<'a> {
         {
             return Err(error.clone());
         }
-        let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
-            Some(source) => as_shown(source, schema, meter),
-            None => Ok(None),
+        let show = |source: Option<&[u8]>, vectors: Option<&Vectors>| {
+            let Some(source) = source.filter(|_| extras.is_some_and(|extras| extras.show)) else { return Ok(None) };
+            as_shown(vectors.map(|vectors| vectors.splice(source, before)).as_deref().unwrap_or(source), schema, meter)
         };
+        // Postings are removed by making them again, so fields that were mapped since must stay out of it.
+        let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
+        let old_vectors = old.as_ref().and_then(|old| old.vectors.as_ref());
+        let updated = old.as_ref().filter(|old| old.vectors.is_some() && item.action.is_update());
+        let spares_vectors =
+            updated.is_some_and(|old| self.vector_fields.are_spared_by(&item.action, extent(old).fields));
+        let spliced = updated.filter(|_| !spares_vectors).map(|old| old.whole(before));
+        if let Some(whole) = spliced.as_ref().and_then(|old| old.source.as_ref()) {
+            meter.charge(SPLICED_BYTE_COST * whole.len())?;
+        }
 
         let is_guarded = extras.is_some_and(|extras| extras.is_guarded.0);
+        let copy_began = filling.and_then(|filling| filling.replaces_before);
         // What the document becomes, if anything changes.
         let effect = match item.action {
             _ if !buffers.oversight.as_ref().is_some_and(|it| it.is_borne_out(item)) => {
                 let rules = Rules {
-                    copy_began: filling.and_then(|filling| filling.replaces_before),
+                    copy_began,
                     may_be_filled: filling.is_some(),
                     run: &|update, context| scripted::run(update, context, is_guarded, self.index, self.head, meter),
                 };
-                guarded(|| decide(item, old.as_ref(), deletion, rules, meter))?
+                guarded(|| decide(item, spliced.as_ref().or(old.as_ref()), deletion, rules, meter))?
             }
             Action::Index(source) | Action::Create(source) => Effect::Store(source.into()),
             _ => Effect::Delete,
@@ -325,7 +354,8 @@ impl<'a> Edit<'a> {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
             Effect::Leave(written) => {
-                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))?));
+                let source = live.filter(|_| written.change == Change::Noop).map(|(_, source)| source);
+                return Ok((written, show(source, old_vectors)?));
             }
         };
         // Its gateway refuses unknown fields, but a restore may have brought the document only after that had looked.
@@ -338,11 +368,31 @@ impl<'a> Edit<'a> {
         if let Some(source) = source.as_deref().filter(|_| is_guarded && !matches!(item.action, Action::Script(_))) {
             guarded(|| foresight::guard(id, source, self.index, self.head, meter))?;
         }
-        let shown = show(source.as_deref())?;
+        let (seq, fields) = (self.next_seq, &self.vector_fields);
+        let (source, vectors) = match (source, old_vectors) {
+            (None, _) => (None, None),
+            (source, old) if item.action == Action::Reissue => (source, old.map(Vectors::owned)),
+            (Some(lean), Some(old)) if spares_vectors => {
+                let vectors = guarded(|| fields.carry(&lean, old, meter))?;
+                (Some(lean), Some(vectors))
+            }
+            (Some(whole), old) => match guarded(|| fields.lift(&whole, seq, old, meter))? {
+                Some((lean, vectors)) => (Some(lean.into()), Some(vectors)),
+                None => (Some(whole), None),
+            },
+        };
+        // A patch may spell the same vectors otherwise.
+        if let (Action::Update(update), Some((old, lean))) = (&item.action, live)
+            && !spares_vectors
+            && vectors.as_ref().is_some_and(|new| new.seq != seq)
+            && detects_noop(update, old, copy_began)
+            && let Some((patch, _)) = guarded(|| fields.lift(update.patch, seq, None, meter))?
+            && guarded(|| epochal_source::merge_metered(lean, &patch, meter))?.is_none()
+        {
+            return Ok((old.stamp.written(Change::Noop), show(Some(lean), old_vectors)?));
+        }
+        let shown = show(source.as_deref(), vectors.as_ref())?;
 
-        // Postings are removed by making them again, so fields that were mapped since must stay out of it.
-        let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
-        let seq = self.next_seq;
         // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
         let (stamp, routing, (cost, cost_of_rows)) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
@@ -397,6 +447,7 @@ impl<'a> Edit<'a> {
             live.is_some_and(|(old, _)| size_if_outgrown(old.cost).is_some()) && size_if_outgrown(cost).is_none();
         let lighter = is_cut_down.then(|| without_copies_of_numbers(schema));
         let of_old = lighter.as_deref().unwrap_or(schema);
+        vectors.iter().for_each(|vectors| vectors.file(&mut buffers.new));
         let change = match (live, &source) {
             (None, Some(_)) => {
                 self.postings.add(seq, id, &buffers.new, width);
@@ -405,11 +456,13 @@ impl<'a> Edit<'a> {
             (Some((old, old_source)), Some(source)) => {
                 let next = (!is_cut_down).then_some((&source[..], &buffers.new));
                 read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, next))?;
+                old_vectors.inspect(|vectors| vectors.file(&mut buffers.old));
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new), width);
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
                 read_guarded(&mut buffers.old, |it| it.read_again(of_old, extent(old), old_source, None))?;
+                old_vectors.inspect(|vectors| vectors.file(&mut buffers.old));
                 self.postings.remove(old.seq, id, &buffers.old);
                 Change::Deleted
             }
@@ -423,16 +476,25 @@ impl<'a> Edit<'a> {
             && item.action != Action::Reissue
         {
             let old_routing = live.filter(|_| source.is_none()).and_then(|(old, _)| old.routing.as_deref());
-            let (routing, source, old_source) =
-                (routing.as_deref().or(old_routing), source.as_deref(), live.map(|it| it.1));
+            let (routing, source) = (routing.as_deref().or(old_routing), source.as_deref());
+            let old_source = live.map(|it| it.1).filter(|_| recorder.keeps_old());
+            let whole = [(source, vectors.as_ref()), (old_source, old_vectors)]
+                .map(|(lean, vectors)| Some(vectors?.splice(lean?, before)));
+            self.surcharge += whole.iter().flatten().map(|it| (SPLICED_BYTE_COST * it.len()) as u64).sum::<u64>();
+            let (source, old_source) = (whole[0].as_deref().or(source), whole[1].as_deref().or(old_source));
             recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
         }
+        if let Some(old) = old_vectors.filter(|old| vectors.as_ref().is_none_or(|new| new.seq != old.seq)) {
+            self.vectors.kill(old.seq);
+        }
+        vectors.iter().for_each(|vectors| vectors.store(&mut self.vectors, id, seq));
+        drop(spliced);
         if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq))
             && !buffers.oversight.as_mut().is_some_and(|it| it.replaces_rescued(item))
         {
             self.documents.kill(seq);
         }
-        let version = Version { seq, kept_seq, stamp, cost, routing, source };
+        let version = Version { seq, kept_seq, stamp, cost, routing, source, vectors };
         store(&mut self.documents, id, &version, self.head, schema, filling.is_some());
         if self.is_needed_again {
             self.written.insert(id, version);

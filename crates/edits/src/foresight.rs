@@ -71,6 +71,7 @@ fn version_of(document: &Document) -> Version<'_> {
         cost: document.cost.0,
         routing: document.routing.as_ref().map(|routing| routing.as_bytes().into()),
         source: document.source.as_deref().map(Cow::Borrowed),
+        vectors: None,
     }
 }
 

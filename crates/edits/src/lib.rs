@@ -18,6 +18,7 @@ mod panics;
 mod prices;
 mod pricing;
 mod scripted;
+pub mod vectors;
 
 pub use budget::{Budget, Payer};
 pub use edit::{DRY_RUN_SEQ, Edited, Editor};

@@ -5,3 +5,4 @@ mod chunks;
 mod determinism;
 mod panics;
 mod partition;
+mod vectors;

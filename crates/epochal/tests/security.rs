@@ -993,3 +993,36 @@ fn to_a_limited_key_an_alias_has_only_the_indexes_that_it_may_see() {
     let pit = partner.send("POST", "/all/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();
     assert_eq!(partner.post("/_search", json!({"pit": {"id": pit}})).ok()["hits"]["hits"][0]["_index"], "shop");
 }
+
+#[test]
+fn a_key_with_a_filter_finds_the_nearest_among_its_own_documents() {
+    let (_cluster, admin, ann) = with_added_key(json!({"filter": {"term": {"seller": "ann"}}}));
+    let fields = json!({"seller": {"type": "keyword"}, "picture": {"type": "knn_vector", "dimension": 1}});
+    admin.put("/shop?timeout=25s", json!({"mappings": {"properties": fields}})).ok();
+    for id in [10, 20, 30] {
+        admin.put(&format!("/shop/_doc/{id}"), json!({"seller": "ann", "picture": [id]})).ok();
+    }
+    let knn = json!({"knn": {"picture": {"vector": [0], "k": 2}}});
+    let script = json!({"source": "100 - l1Norm(params.to, doc['picture'])", "params": {"to": [0]}});
+    let searches = [
+        json!({"query": knn}),
+        json!({"query": {"bool": {"must_not": knn}}}),
+        json!({"query": {"knn": {"picture": {"vector": [30], "k": 1, "filter": knn}}}}),
+        json!({"query": {"script_score": {"query": {"match_all": {}}, "script": script}}}),
+        json!({"post_filter": knn, "aggs": {"all": {"global": {}, "aggs": {"near": {"filter": knn}}}}}),
+        json!({"rescore": {"query": {"rescore_query": knn}}}),
+    ];
+    let answers = || {
+        searches.clone().map(|search| {
+            let mut answer = ann.post("/shop/_search", search).ok();
+            (answer["hits"].take(), answer["aggregations"].take())
+        })
+    };
+    let alone = answers();
+    assert_eq!(alone.each_ref().map(|(hits, _)| hits["total"]["value"].clone()), [2, 1, 1, 3, 2, 3]);
+    // These are nearer, and the one without a vector would make the script fail.
+    for picture in [json!([1]), json!([2]), json!(null)] {
+        admin.post("/shop/_doc", json!({"seller": "bob", "picture": picture})).ok();
+    }
+    assert_eq!(answers(), alone);
+}

@@ -195,6 +195,10 @@ impl Indexer {
         for ((term, frequency), placed) in analysis.headed_terms().zip(&self.postings) {
             groups[usize::from(placed.group)].writer.posting(term, frequency, placed.is_inherited);
         }
+        for (term, code) in analysis.vector_codes() {
+            let Placed { field, group, .. } = self.postings[term];
+            groups[usize::from(group)].writer.attach(field, code);
+        }
         self.tell_of_texts(analysis);
         self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         if !self.is_plain && positions::are_worthwhile(analysis, &self.texts_with_phrases) {

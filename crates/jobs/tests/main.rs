@@ -12,3 +12,4 @@ mod sellers;
 mod snapshots;
 mod upgrades;
 mod upheavals;
+mod vectors;

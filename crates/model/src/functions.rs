@@ -84,13 +84,23 @@ pub enum Function {
     DecayOfObject(FieldId, FieldKind, Decay),
     /// Of any fields, and of the query's score.
     Script(Arc<ScriptUse>),
+    /// The [score](crate::Space::score) of a vector, or 0 without one. No group is sent it.
+    Similarity(Arc<crate::Target>),
+    /// By ascending seq, and 0 for other versions. With them comes the highest. The engine makes it of a function of vectors.
+    Listed(Arc<[(crate::Seq, f64)]>, f64),
 }
 
 impl Function {
+    /// Whether it needs vectors, which only partitions have.
+    pub fn reads_vectors(&self) -> bool {
+        matches!(self, Function::Similarity(_)) || matches!(self, Function::Script(it) if it.script.reads_vectors.0)
+    }
+
     /// The field that it reads.
     pub fn field(&self) -> Option<FieldId> {
         match *self {
-            Function::Constant(_) | Function::Script(_) => None,
+            Function::Constant(_) | Function::Script(_) | Function::Listed(..) => None,
+            Function::Similarity(ref target) => Some(target.field),
             Function::Value(field, _) | Function::Decay(field, _) | Function::Feature(field, _) => Some(field),
             Function::ValueOfObject(field, ..) | Function::DecayOfObject(field, ..) => Some(field),
             Function::Random(field, _) => field,

@@ -62,6 +62,7 @@ pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, Word
 pub use conversion::Conversion;
 pub use duration::read_duration;
 pub use epoch::{Epoch, EpochHead, Era, Filling, LogTime, Seq, WallTime};
+pub use epochal_vectors::Space;
 pub use error::{Error, ErrorKind};
 pub use fill::{Fill, FillChange, FillPhase, FillToken, Reservations};
 pub use functions::{
@@ -105,6 +106,7 @@ pub use status::{
 pub use template::{IndexTemplate, TemplateKind};
 pub use term::Term;
 pub use variety::{MappingOptions, Variety, feature};
+pub use vector::{Cell, Nearest, Nearness, Target, VectorOptions};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife,

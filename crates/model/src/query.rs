@@ -80,6 +80,8 @@ pub enum Query {
     PhrasePrefix(Box<PhrasePrefix>),
     /// A query that another one answers. No group is sent it.
     Delegated(Box<Delegated>),
+    /// A `knn`. No group is sent it.
+    Nearest(Box<crate::Nearest>),
 }
 
 /// A query on one field of a `search_as_you_type` that is answered by another, as in OpenSearch.
@@ -305,6 +307,8 @@ pub enum SortBy {
     SeqNo,
     /// What a script gives: a keyword, or a number encoded as a double is.
     Script(Arc<ScriptUse>),
+    /// A bound of a closeness, encoded as a double is. The engine makes it.
+    Nearness(Arc<crate::Nearness>),
 }
 
 impl SortBy {

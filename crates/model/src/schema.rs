@@ -420,6 +420,8 @@ pub enum FieldOption {
     FollowsReadings,
     /// A point may be an object with a `geohash`, and with `IgnoreMalformed` its coordinates wrap round the world. Likewise given.
     WrapsPoints,
+    /// Of a [`Variety::Vector`].
+    Vector(Since<10, crate::VectorOptions>),
 }
 
 impl Field {

@@ -45,6 +45,8 @@ pub struct SearchScript {
     pub reads_source: bool,
     /// Whether the search reads an epoch of cluster version 9 or later. Otherwise it runs by the rules of version 8.
     pub has_rules_of_9: Since<9, bool>,
+    /// Whether it uses a vector, which groups do not have either.
+    pub reads_vectors: Since<10, bool>,
 }
 
 /// A field that a script can reach.
@@ -58,6 +60,8 @@ pub struct ScriptField {
     pub kind: Option<FieldKind>,
     /// If so, no document has values of its own.
     pub is_nested: bool,
+    /// Whether it is a `knn_vector`.
+    pub is_vector: Since<10, bool>,
 }
 
 /// What a script is to tell of each document.

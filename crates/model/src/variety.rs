@@ -32,6 +32,8 @@ pub enum Variety {
     /// The multi-field of a `search_as_you_type` that has the prefixes of its longest shingles, which have so many words.
     /// Gaps fill up those at the end of a text. From cluster version 10.
     Prefixes(u8),
+    /// A long that is 0 where a document has a vector. Its one term is the vector's [cell](crate::Cell). From cluster version 10.
+    Vector,
 }
 
 impl Variety {
@@ -46,7 +48,7 @@ impl Variety {
     /// Whether a value is read as one piece of JSON, and makes both terms and numbers. Only a query or a suggester of
     /// its own can use those.
     pub fn is_structured(self) -> bool {
-        matches!(self, Variety::RankFeature | Variety::RankFeatures | Variety::Completion)
+        matches!(self, Variety::RankFeature | Variety::RankFeatures | Variety::Completion | Variety::Vector)
     }
 
     /// Whether it comes with its parent, and is in no mapping that a client sees.

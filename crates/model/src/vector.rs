@@ -1,8 +1,91 @@
 //! Vectors, and searches for the nearest ones.
 
-use crate::IndexId;
+use crate::{Field, FieldId, FieldOption, IndexId, Query, Term, recursive};
+use epochal_vectors::{Estimator, Space};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const OF_VECTORS: u32 = 1 << 30;
+
+/// What the mapping says of a `knn_vector`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VectorOptions {
+    /// From 1 to [`VectorOptions::MAX_DIMENSION`].
+    pub dimension: u16,
+    /// That of a `knn` query.
+    pub space: Space,
+    /// The JSON of an object with the other parameters that it was given, which are only shown again.
+    pub given: String,
+}
+
+impl VectorOptions {
+    /// As in OpenSearch.
+    pub const MAX_DIMENSION: u16 = 16_000;
+}
+
+impl Field {
+    /// Its options, if it is a `knn_vector`.
+    pub fn vector(&self) -> Option<&VectorOptions> {
+        self.options.iter().find_map(|option| match option {
+            FieldOption::Vector(options) => Some(&options.0),
+            _ => None,
+        })
+    }
+}
+
+/// Some of a field's vectors. It is a term, whose postings have their [codes](epochal_vectors::code) attached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell(pub u32);
+
+impl Cell {
+    /// The cell of every vector that no other has taken. Its codes depend on nothing but their vectors, so a partition can
+    /// make them.
+    pub const FIRST: Cell = Cell(0);
+
+    /// The value of its term.
+    pub fn name(self) -> String {
+        self.0.to_string()
+    }
+
+    /// Its term in a field.
+    pub fn term(self, field: FieldId) -> Term {
+        Term::new(field, self.name().as_bytes())
+    }
+}
+
+/// What a field's vectors are compared with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    /// A `knn_vector`.
+    pub field: FieldId,
+    /// For a [`Nearest`], that of the field.
+    pub space: Space,
+    /// It has passed [`Space::check`].
+    pub vector: Vec<f32>,
+}
+
+/// Matches the documents whose vectors are found to be nearest, each with its [score](Space::score).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nearest {
+    /// To what.
+    pub target: Arc<Target>,
+    /// How many.
+    pub k: usize,
+    /// At least so many are compared exactly, if there are as many. It is not below `k`.
+    pub min_compared: usize,
+    /// Among which.
+    #[serde(deserialize_with = "recursive")]
+    pub filter: Query,
+}
+
+/// An order by how near the codes in a field's postings allow their vectors to be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nearness {
+    /// A `knn_vector`. Its cells must drive the search, since only their postings have the codes.
+    pub field: FieldId,
+    /// The query.
+    pub estimator: Estimator,
+}
 
 impl IndexId {
     /// The table in which partitions keep this index's vectors. No index has so high a number.

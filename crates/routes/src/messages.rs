@@ -8,8 +8,8 @@ use epochal_coordinator::{Incarnation, ProposalId};
 use epochal_heat::Sample;
 use epochal_model::cost::Grant;
 use epochal_model::{
-    Action, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, Extras, GroupId, Index, IndexId,
-    LogTime, NodeId, PartitionId, ReplicaSet, Seq, SourceFilter, Usage, Written,
+    Action, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, Extras, FieldId, GroupId, Index,
+    IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Seq, SourceFilter, Target, Usage, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -31,6 +31,8 @@ requests! {
     392 => ReadChanges -> Result<ChangeBlocks, Refusal>,
     395 => ListOld -> Result<OldDocuments, Refusal>,
     396 => MeasureRows -> Result<Measurement, Refusal>,
+    398 => FetchVectors -> Result<Vec<Option<Bytes>>, Refusal>,
+    399 => CompareVectors -> Result<Vec<Option<f64>>, Refusal>,
 }
 
 /// Stands for a [`Stage`] of a slice that the replica still holds.
@@ -223,6 +225,27 @@ pub struct Fetch {
     /// What to return of each.
     pub filter: SourceFilter,
 }
+
+/// Some versions that are alive in a partition at an epoch.
+#[derive(Serialize, Deserialize)]
+pub struct LivingVersions {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The versions.
+    pub seqs: Vec<Seq>,
+}
+
+/// Asks how close the vector of each is to a target, if it has one. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub struct CompareVectors(pub LivingVersions, pub Arc<Target>);
+
+/// Asks for the vector that each has in a field, as it is stored. Likewise.
+#[derive(Serialize, Deserialize)]
+pub struct FetchVectors(pub LivingVersions, pub FieldId);
 
 /// Asks for a partition's documents as they are at an epoch, a page at a time.
 #[derive(Serialize, Deserialize)]

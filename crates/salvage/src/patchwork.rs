@@ -196,13 +196,14 @@ impl Surveyed<'_> {
     }
 }
 
-/// Visits each living row that can be read, with its id, and gives the seqs that cannot, one by one.
+/// Visits each living row that can be read, and whose vectors can, with its id, and gives the seqs that cannot, one by one.
 pub(crate) fn read_rows(snapshot: &Snapshot, mut visit: impl FnMut(String, Row)) -> Vec<Range<Seq>> {
     let (mut unread, mut blob, mut from) = (Vec::new(), Vec::new(), 0);
     loop {
         let read = Damage::catch(|| {
             for row in snapshot.rows_in(from..Seq::MAX) {
                 from = row.seq();
+                documents::Stored::of(row).verify_vectors(snapshot);
                 visit(documents::id(&row, &mut blob), row);
                 from += 1;
             }

@@ -9,8 +9,8 @@ use crate::patchwork::{Patchwork, Piece, read_rows};
 use crate::uncertain::{Findings, SetAside, Uncertainty};
 use crate::witness::{Case, Fate, Witnesses};
 use bytes::Bytes;
-use epochal_coordinator::{ProposalId, RESULTS, Remains};
-use epochal_edits::documents;
+use epochal_coordinator::{ProposalId, Remains};
+use epochal_edits::documents::{self, Stored};
 use epochal_model::{
     Action, Document, Epoch, Index, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Seq, SourceFilter,
 };
@@ -229,7 +229,7 @@ impl Survivor {
     /// The indexes of which a checkpoint has anything.
     pub fn stored_indexes(&self) -> Vec<IndexId> {
         let tables = self.copies.iter().flat_map(|copy| copy.replay.store().usage().tables);
-        tables.filter(|table| table.segments > 0 && is_of_documents(table.index)).map(|table| table.index).collect()
+        tables.filter(|table| table.segments > 0 && table.index.is_of_documents()).map(|table| table.index).collect()
     }
 
     /// Whether some of an index's rows are missing from the copy that is furthest on, and from all that are as far.
@@ -389,7 +389,7 @@ impl Copy {
     }
 
     fn has_gap(&self, index: IndexId) -> bool {
-        self.flaws.gaps.iter().any(|&(of, _)| of == index)
+        self.flaws.gaps.iter().any(|&(of, _)| of.owner() == index)
     }
 
     fn piece(&self, index: IndexId) -> io::Result<Piece<'_>> {
@@ -414,9 +414,10 @@ impl Copy {
         let (mut uncertainty, now) = (Uncertainty::default(), self.replay.store().applied().1);
         for (&index, ids) in &self.findings.sought {
             let (own, rescued) = (self.snapshot(index)?, uncertainty.rescued.entry(index).or_default());
-            read_rows(&as_it_was.snapshot(index)?, |id, row| {
-                if ids.contains(&id) && own.row(row.seq()).is_none() {
-                    rescued.extend(documents::Stored::of(row).version(now, &mut Vec::new()).map(|it| (id, it.owned())));
+            let old = as_it_was.snapshot(index)?;
+            read_rows(&old, |id, row| {
+                if ids.contains(&id) && own.row(row.seq()).is_none_or(|it| Stored::of(it).lacks_vectors(&own)) {
+                    rescued.extend(Stored::of(row).whole_version(&old, now).map(|it| (id, it)));
                 }
             });
             uncertainty.findings.rescued.insert(index, rescued.keys().cloned().collect());
@@ -431,7 +432,7 @@ impl Copy {
         witnesses: &Witnesses,
         mut uncertainty: Uncertainty,
     ) -> io::Result<()> {
-        uncertainty.incomplete_indexes.extend(self.flaws.gaps.iter().map(|&(index, _)| index));
+        uncertainty.incomplete_indexes.extend(self.flaws.gaps.iter().map(|&(table, _)| table.owner()));
         for (&epoch, record) in records.range(self.replay.store().checkpoint().next()..) {
             let first_missing = self.replay.store().applied().0.next();
             if first_missing < epoch {
@@ -464,14 +465,10 @@ impl Copy {
     }
 }
 
-fn is_of_documents(table: IndexId) -> bool {
-    table != RESULTS && !table.is_volume()
-}
-
 /// The record, but that it drops no index. One may have been deleted only because it was copied, in records that are lost.
 fn without_deleted_indexes(bytes: &Bytes) -> io::Result<Bytes> {
     let mut record = decode::<Record<&[u8]>>(bytes)?;
-    let spared = record.sealed.head.dropped.extract_if(.., |table| is_of_documents(*table)).count();
+    let spared = record.sealed.head.dropped.extract_if(.., |table| table.is_of_documents()).count();
     Ok(if spared > 0 { encode(&record) } else { bytes.clone() })
 }
 

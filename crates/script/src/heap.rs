@@ -73,6 +73,8 @@ pub enum Value {
     Unit(i64),
     Weekday(i8),
     Point(i64),
+    /// The present document's, in this field.
+    Vector(epochal_model::FieldId),
     Exception(Span),
     Doc,
     /// Some of [`Heap::doc_values`].

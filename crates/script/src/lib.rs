@@ -39,6 +39,7 @@ mod strings;
 mod tests;
 mod tree;
 mod update;
+mod vectors;
 
 pub use reach::reaches_only;
 pub use runner::{DocValues, Runner, bind};
@@ -73,6 +74,7 @@ pub struct Program {
     has_computed_names: bool,
     mentions_id: bool,
     mentions_source: bool,
+    compares_vectors: bool,
     /// The first thing in it that Painless does not compile, and where.
     flaw: Option<(u32, &'static str)>,
 }
@@ -101,6 +103,11 @@ impl Program {
     /// The members of `ctx._source`, or the fields of `doc`, that it can reach. `None` if it may reach any.
     pub fn names(&self) -> Option<&[String]> {
         (!self.has_computed_names).then_some(&self.names)
+    }
+
+    /// Whether it calls any of the functions of vectors, which only the scripts of searches have.
+    pub fn compares_vectors(&self) -> bool {
+        self.compares_vectors
     }
 
     fn check_flaws(&self) -> Result<(), Error> {

@@ -39,6 +39,11 @@ pub trait DocValues {
     /// Gives a field's distinct keywords, in any order.
     fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8]));
 
+    /// Its vector in a field, which is empty if it has none. `None` where vectors cannot be read.
+    fn vector(&mut self, _: FieldId) -> Option<&[f32]> {
+        None
+    }
+
     /// Its id and its source, if the script [reads those](SearchScript::reads_documents).
     fn stored(&self) -> Option<(&str, &[u8])> {
         None
@@ -63,11 +68,15 @@ pub fn bind(
         id,
         kind: (field.doc_values && !field.flat).then_some(field.kind),
         is_nested: schema.nested_around(&field.name).is_some(),
+        is_vector: Since(field.vector().is_some()),
     }));
     fields.sort_by(|a, b| a.name.cmp(&b.name));
     let reads_id =
         program.first_uses[2].is_some() && (program.mentions_id || names.is_none() && params.contains(r#""_id""#));
+    let is_named = |field: &ScriptField| names.is_some() || params.contains(&format!("\"{}\"", field.name));
+    let reaches_vector = program.first_uses[2].is_some() && fields.iter().any(|it| it.is_vector.0 && is_named(it));
     Ok(SearchScript {
+        reads_vectors: Since(program.compares_vectors || reaches_vector),
         source: source.into(),
         params,
         now,
@@ -352,6 +361,9 @@ impl Machine<'_> {
         let (start, text_before) = (heap.doc_values.len(), heap.text.len());
         match document.find(heap.str(name)) {
             Some(ScriptField { is_nested: true, .. }) => {}
+            Some(&ScriptField { id, is_vector: Since(true), .. }) => {
+                heap.doc_values.extend((!document.vector(id)?.is_empty()).then_some(Value::Vector(id)));
+            }
             Some(&ScriptField { id, kind: Some(FieldKind::Keyword), .. }) => {
                 document.values.keywords(id, &mut |keyword| push_keyword(heap, &String::from_utf8_lossy(keyword)));
                 let text = |it: &Value| if let Value::Text(span, _) = it { &heap.text[span.range()] } else { "" };
@@ -399,7 +411,10 @@ impl Machine<'_> {
                 let name = self.heap.str(name);
                 Value::Boolean(name == "_id" || self.document.as_ref().is_some_and(|it| it.find(name).is_some()))
             }
-            (_, M::getValue, []) => first()?,
+            (_, M::getValue, []) => match first()? {
+                Value::Vector(field) => self.values_of_vector(field)?,
+                value => value,
+            },
             (_, M::getLat | M::getLon, []) => self.call(first()?, method, &[])?,
             (_, M::arcDistance, [lat, lon]) => {
                 let Value::Point(point) = first()? else { return Ok(None) };
@@ -413,6 +428,12 @@ impl Machine<'_> {
 }
 
 impl<'a> Document<'a> {
+    /// It is empty if the document has none.
+    pub fn vector(&mut self, field: FieldId) -> Outcome<&[f32]> {
+        let elsewhere = || Fault::new("only the scripts of scores, of sorts and of [script_fields] can read a vector");
+        self.values.vector(field).ok_or_else(elsewhere)
+    }
+
     fn find(&self, name: &str) -> Option<&'a ScriptField> {
         self.fields.binary_search_by(|field| field.name.as_str().cmp(name)).ok().map(|place| &self.fields[place])
     }
@@ -508,6 +529,7 @@ mod tests {
             id: FieldId(id),
             kind: Some(kind),
             is_nested: false,
+            is_vector: Since(false),
         };
         for _ in 0..10_000 {
             let [a, b, c] = [2, 1, 1].map(|depth| expression(&mut rng, depth));
@@ -524,6 +546,7 @@ mod tests {
                 reads_documents: false,
                 reads_source: false,
                 has_rules_of_9: Since(true),
+                reads_vectors: Since(false),
             });
             let Ok(mut runner) = Runner::new(script.clone()) else { continue };
             let mut machine = Runner { formula: None, ..Runner::new(script.clone()).unwrap() };

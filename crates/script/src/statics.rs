@@ -70,6 +70,7 @@ impl Machine<'_> {
                 let (x, floor) = x.to_double().map(|x| (x, libm::floor(x)))?;
                 Value::Long(if x - floor >= 0.5 { floor + 1.0 } else { floor } as i64)
             }
+            (T::def, ..) if crate::vectors::space_of(method).is_some() => self.compare_vectors(method, arguments)?,
             (T::Math | T::def, ..) if arguments.len() <= 5 => {
                 self.heap.charge(cost_of_an_angle(method))?;
                 let mut numbers = [0.0; 5];

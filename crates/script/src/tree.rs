@@ -40,6 +40,7 @@ names! {
     parse ofEpochMilli ofEpochSecond between getMillis getTime toInstant toEpochMilli toEpochSecond getEpochSecond getYear
     getMonthValue getDayOfMonth getDayOfYear getDayOfWeek getDayOfWeekEnum getHour getMinute getSecond isBefore isAfter isEqual
     plusDays plusHours plusMinutes plusSeconds minusDays minusHours minusMinutes minusSeconds getLat getLon arcDistance
+    cosineSimilarity innerProduct l1Norm l2Squared lInfNorm
 }
 
 /// The variables that a script is given. They have the first slots, in this order.

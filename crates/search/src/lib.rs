@@ -36,6 +36,7 @@
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //! A phrase is a list whose frequencies the pass works out from its words' positions (`group/positions.rs`). Short documents have none.
 //! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).
+//! A `knn` is a pass in the order of its postings' codes, whose best hits the partitions then compare exactly (`gateway/vectors/`).
 //! A query of nested objects has ordinary lists for its drivers, and is decided by a record in each candidate's row.
 //!
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
@@ -61,7 +62,7 @@ use epochal_steps::{
 pub use functions::of_value;
 pub use gateway::{
     Estimates, Frequency, Groups, Plan, PooledStatistics, Profile, Spelling, Watched, field_length, frequencies,
-    holders, holds_throughout, rewrite, scoring_statistics, search, spellings,
+    has_vectors, holders, holds_throughout, keep_neighbours_within, rewrite, scoring_statistics, search, spellings,
 };
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;

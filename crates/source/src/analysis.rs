@@ -86,6 +86,21 @@ impl Analysis {
         Ok(())
     }
 
+    /// Gives it the term of the cell that a field's vector is in, which no source tells, and the code for that posting.
+    pub fn add_cell(&mut self, field: FieldId, cell: epochal_model::Cell, code: &[u8]) {
+        let Findings { terms, vector_codes, keywords, .. } = &mut self.findings;
+        vector_codes.push((terms.count(field, &cell.name()), keywords.len()..keywords.len() + code.len()));
+        keywords.extend_from_slice(code);
+        // Their gaps are alike, but the next version's vector may be in another cell.
+        self.buffers.passed[usize::from(field.0)] = false;
+    }
+
+    /// Those codes, each after the place of its cell among the [terms](Self::terms).
+    #[inline]
+    pub fn vector_codes(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.findings.vector_codes.iter().map(|(term, code)| (*term, &self.findings.keywords[code.clone()]))
+    }
+
     /// Whether a field was left out, because the next source has the same values.
     #[inline]
     pub fn kept(&self, field: FieldId) -> bool {
@@ -261,7 +276,8 @@ struct Findings {
     /// By field, for indexed texts and keywords that have a value. An empty text is a value of length 0.
     lengths: Vec<Option<u32>>,
     cells: Vec<(FieldId, Cell)>,
-    /// The bytes of the keywords in `cells`.
+    vector_codes: Vec<(usize, Range<usize>)>,
+    /// The bytes of those, and of the keywords in `cells`.
     keywords: Vec<u8>,
     lower_cased: String,
     /// By field, as far as the last that has an analyzer, how many words share the position of the one before.
@@ -283,6 +299,7 @@ impl Findings {
         self.order.clear();
         self.lengths.clear();
         self.cells.clear();
+        self.vector_codes.clear();
         self.keywords.clear();
         self.overlaps.clear();
         self.codes = None;

@@ -26,6 +26,8 @@ fn check(field: &Field, target: &str, fields: &[Field], objects: &[String], nest
         format!("to [{target}], which is an object")
     } else if mapped.is_some_and(|other| other.path != target) {
         format!("to the multi-field [{target}]")
+    } else if mapped.is_some_and(|other| other.vector().is_some()) {
+        format!("to the vector [{target}]")
     } else if let Some(object) = nested.iter().find(|it| is_inside(target, it) && !is_inside(&field.path, it)) {
         // A copy may stay in its nested object or leave it. One from outside would belong to none of them.
         format!("into the nested object [{object}]")

@@ -257,6 +257,10 @@ pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
 pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json {
     let mut found = serde_json::Map::new();
     let collect = |FieldId(place), field: &Field, text: &str| {
+        if is_wanted[usize::from(place)] && field.vector().is_some() {
+            found.extend(text.parse().ok().filter(Json::is_array).map(|values| (field.name.clone(), values)));
+            return Ok(());
+        }
         let value = match field.kind {
             _ if !is_wanted[usize::from(place)] => None,
             _ if field.variety().is_some_and(Variety::is_generated) => None,
@@ -591,7 +595,7 @@ fn check_unknown(unknown_fields: UnknownFields, path: &str) -> Result<(), Error>
 
 const UNFIT: &str = "failed to parse field";
 
-fn unfit(field: &Field, problem: &str) -> Error {
+pub(crate) fn unfit(field: &Field, problem: &str) -> Error {
     bad(format!("{UNFIT} [{}] of type [{}]: {problem}", field.name, type_name(field)))
 }
 

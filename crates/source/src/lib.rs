@@ -48,6 +48,7 @@ mod templates;
 mod terms;
 mod value;
 mod varieties;
+pub mod vectors;
 mod word_order;
 mod words;
 

@@ -335,7 +335,11 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         return Err(invalid(format!("field [{name}] of type [{type_name}] is not supported in nested objects")));
     }
     let mut field = Field { path: path.into(), ..varieties::new_field(schema, name, kind, variety) };
-    for (parameter, value) in definition {
+    let is_vector = variety == Some(Variety::Vector);
+    if is_vector {
+        crate::vectors::mapping::read(&mut field, definition)?;
+    }
+    for (parameter, value) in definition.iter().filter(|_| !is_vector) {
         let unfit = |what| invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)));
         let flag = || show(value).parse().map_err(|_| unfit("true or false"));
         match (parameter.as_str(), kind) {

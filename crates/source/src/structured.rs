@@ -53,6 +53,13 @@ pub(crate) fn read(
     meter: &CostMeter,
     each: &mut dyn FnMut(Part) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    if field.variety() == Some(Variety::Vector) {
+        return match json {
+            "null" => Ok(()),
+            crate::vectors::GAP => each(Part::Number(0)),
+            _ => crate::vectors::parse(json, field, meter).and_then(|_| each(Part::Number(0))),
+        };
+    }
     meter.charge(TREE_BYTE_COST * json.len())?;
     if field.variety() != Some(Variety::Completion) {
         return features(field, &Tree::parse(json)?, each);

@@ -5,7 +5,7 @@ use crate::{ADDRESS_ORDER, Analyzer, date, excerpt};
 use epochal_model::{Error, Field, FieldKind, FieldOption, MappingOptions, Schema, SourceFilter, Variety};
 use serde_json::{Value as Json, json};
 
-pub(crate) const VARIETIES: [(&str, FieldKind, Variety); 9] = [
+pub(crate) const VARIETIES: [(&str, FieldKind, Variety); 10] = [
     ("binary", FieldKind::Keyword, Variety::Binary),
     ("wildcard", FieldKind::Keyword, Variety::Wildcard),
     ("ip", FieldKind::Keyword, Variety::Ip),
@@ -15,6 +15,7 @@ pub(crate) const VARIETIES: [(&str, FieldKind, Variety); 9] = [
     ("rank_feature", FieldKind::Long, Variety::RankFeature),
     ("rank_features", FieldKind::Long, Variety::RankFeatures),
     ("completion", FieldKind::Long, Variety::Completion),
+    (crate::vectors::mapping::TYPE, FieldKind::Long, Variety::Vector),
 ];
 const MAX_CONTEXTS: usize = 10;
 const MAX_LISTED: usize = 256;
@@ -34,7 +35,8 @@ pub(crate) fn new_field(schema: &Schema, name: &str, kind: FieldKind, variety: O
     let mut field = Field::new(name, kind);
     field.options.extend(variety.map(FieldOption::Variety));
     field.indexed = variety != Some(Variety::Binary);
-    field.doc_values &= !matches!(variety, Some(Variety::Binary | Variety::RankFeature | Variety::RankFeatures));
+    field.doc_values &=
+        !matches!(variety, Some(Variety::Binary | Variety::RankFeature | Variety::RankFeatures | Variety::Vector));
     field.analyzer = (variety == Some(Variety::Completion)).then(|| "simple".into());
     let switched_on = schema.switches_for(&field).filter(|(_, is_on)| *is_on);
     field.options.extend(Vec::from_iter(switched_on.map(|(option, _)| option)));
@@ -179,6 +181,7 @@ pub(crate) fn render_parameters(schema: &Schema, field: &Field, definition: &mut
                 definition["preserve_position_increments"] = (!field.has(&FieldOption::NoGaps)).into();
                 definition["max_input_length"] = max_input_length(field).into();
             }
+            FieldOption::Vector(options) => crate::vectors::mapping::render(&options.0, definition),
             FieldOption::Context(..) => {
                 let context = |(name, path): (&str, Option<&str>)| match path {
                     Some(path) => json!({"name": name, "type": "CATEGORY", "path": path}),

@@ -148,6 +148,7 @@ impl Functions {
             Function::Feature(field, feature) => (feature.base == 0).then_some(field.column()),
             Function::Constant(_) | Function::Random(..) | Function::Script(_) => None,
             Function::ValueOfObject(..) | Function::DecayOfObject(..) => None,
+            Function::Similarity(_) | Function::Listed(..) => None,
         })
     }
 
@@ -177,7 +178,8 @@ impl Clause {
         match &self.function {
             Function::Constant(value) => usable(*value),
             Function::Random(..) | Function::DecayOfObject(..) => 1.0,
-            Function::ValueOfObject(..) | Function::Script(_) => usable(f64::INFINITY),
+            Function::Listed(_, highest) => *highest,
+            Function::ValueOfObject(..) | Function::Script(_) | Function::Similarity(_) => usable(f64::INFINITY),
             Function::Feature(field, feature) => {
                 let highest = of_column(field.column()).max.min(feature.base + i64::from(feature::MAX_CODE));
                 of_feature(feature, &[highest]) * ROUNDING

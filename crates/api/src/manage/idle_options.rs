@@ -57,9 +57,14 @@ pub fn check(mappings: &Json) -> Result<()> {
             return Err(Failure::bad_request("mapper_parsing_exception", reason));
         }
     }
+    definitions_in(mappings).try_for_each(check)
+}
+
+/// Those just inside a mapping, an object or a field.
+pub fn definitions_in(mappings: &Json) -> impl Iterator<Item = &Json> {
     let templates = mappings["dynamic_templates"].as_array().into_iter().flatten().filter_map(Json::as_object);
     let fields = ["properties", "fields"].into_iter().filter_map(|key| mappings[key].as_object()).flat_map(Map::values);
-    templates.flat_map(Map::values).map(|template| &template["mapping"]).chain(fields).try_for_each(check)
+    templates.flat_map(Map::values).map(|template| &template["mapping"]).chain(fields)
 }
 
 /// Whatever has the wrong shape is left for the mapping's reader to refuse.
@@ -90,6 +95,7 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
     let kind = field.get("type").and_then(Json::as_str).unwrap_or(default_type);
     let takes_prefixes = kind == "text" || kind == DYNAMIC_TYPE;
     let is_text = takes_prefixes || kind == "search_as_you_type";
+    let is_vector = kind == "knn_vector";
     let has_norms = !(kind == DYNAMIC_TYPE && context.is_from_old_template);
     let too_old = |option: &str| format!("[{option}] is not kept, since the template is older than that option");
     let formats = field.get("format").and_then(Json::as_str).unwrap_or("strict_date_optional_time");
@@ -109,6 +115,12 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
             ("index_options", "docs") if is_text && !context.is_from_old_template => return true,
             ("index_options", "docs") if is_text => too_old(option),
             ("index_options", "docs" | "freqs" | "positions" | "offsets") => return false,
+            ("method" | "mode" | "compression_level", _) if is_vector => {
+                context
+                    .warnings
+                    .add(&format!("[{option}] is kept, but has no effect here other than by a [space_type]"));
+                return true;
+            }
             _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),
             _ => return true,
         };

@@ -53,6 +53,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
+    super::vectors::check_version(&request, &draft.settings, draft.mappings.as_ref()).await?;
     if !draft.is_restored {
         request.check_from_version_10(draft.check_as_new()).await?;
     }
@@ -160,6 +161,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let is_restoring = request.is_restoring();
+    super::vectors::check_version(&request, &Default::default(), Some(as_sent)).await?;
     if !is_restoring {
         request.check_from_version_10(idle_options::check(as_sent)).await?;
     }

@@ -15,3 +15,4 @@ pub mod orders;
 pub mod scripts;
 pub mod settings;
 pub mod templates;
+mod vectors;

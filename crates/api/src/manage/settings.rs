@@ -26,6 +26,9 @@ const IDLE_SETTINGS: &[&str] = &[
     "compound_format",
     "highlight.max_analyzed_offset",
     "indexing.slowlog",
+    "knn.advanced",
+    "knn.algo_param",
+    "knn.derived_source",
     "load_fixed_bitset_filters_eagerly",
     "mapping.depth.limit",
     "mapping.field_name_length.limit",
@@ -60,7 +63,7 @@ const IDLE_SETTINGS: &[&str] = &[
 ];
 
 /// Switches, and families of them, that are taken only if they are off.
-const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.enabled", "hidden", "knn"];
+const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.enabled", "hidden"];
 
 /// Settings, and families of them, that give fields other defaults.
 const DEFAULTS_OF_FIELDS: &[&str] = &["mapping.coerce", "mapping.ignore_malformed", "similarity"];
@@ -169,6 +172,9 @@ impl Changes {
                 let is_on = json::flag(&name, value)?;
                 self.keep(name, if is_on { true.into() } else { Json::Null })?;
             }
+            // Every index can have vectors.
+            "knn" if value.is_null() || json::as_flag(&value) == Some(true) => self.keep(name, value)?,
+            _ if is_in(&["knn"], &name) && json::as_flag(&value) == Some(false) => {}
             _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
             _ if is_in(IDLE_SETTINGS, &name) => {
                 warnings.add(&format!("the setting [index.{name}] has no effect here"));

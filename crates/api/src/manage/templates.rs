@@ -58,6 +58,7 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
+    super::vectors::check_version(request, &draft.settings, draft.mappings.as_ref()).await?;
     let rules = request.analysis_rules().await?;
     let mut ignores_routing = false;
     if request.is_restoring() {

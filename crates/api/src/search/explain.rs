@@ -217,6 +217,7 @@ fn describe(schema: &Schema, query: &Query) -> String {
         Query::TermRange(field, ..) | Query::NumberRange(field, ..) => format!("{} is in a range", name(field)),
         Query::Numbers(field, _) => format!("{} is one of some values", name(field)),
         Query::Wildcard(wildcard) => format!("{} fits a pattern", name(&wildcard.field)),
+        Query::Nearest(it) => format!("one of the {} nearest in {}", it.k, name(&it.target.field)),
         Query::Script(_) => "a script".into(),
         Query::Nested(_) => "the nested objects that match".into(),
         Query::Within(field, _) => format!("{} is in an area", name(field)),
@@ -237,7 +238,8 @@ fn describe(schema: &Schema, query: &Query) -> String {
                 Function::Decay(field, _) | Function::DecayOfObject(field, ..) => {
                     format!("decay function of {}, weight {weight}", name(field))
                 }
-                Function::Script(_) => format!("script score function, weight {weight}"),
+                Function::Similarity(target) => format!("knn_score of {}, weight {weight}", name(&target.field)),
+                Function::Script(_) | Function::Listed(..) => format!("script score function, weight {weight}"),
                 Function::Random(..) => format!("random score function, weight {weight}"),
             }
         }

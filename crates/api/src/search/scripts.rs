@@ -9,7 +9,7 @@ use epochal_dsl::render::{Quoted, emit};
 use epochal_dsl::sort::{BEST_FIRST, NEWEST_FIRST};
 use epochal_gateway::Visible;
 use epochal_model::{
-    ColumnId, Document, Error, ErrorKind, FieldId, Found, Hit, Schema, Search, SearchScript, SortBy, SortKey,
+    ColumnId, Document, Error, ErrorKind, Field, FieldId, Found, Hit, Schema, Search, SearchScript, SortBy, SortKey,
     SourceFilter, Value, number,
 };
 use epochal_platform::in_proportion_to;
@@ -69,11 +69,17 @@ struct Fetched<'a> {
     id: &'a str,
     visible: &'a Visible,
     analysis: &'a Analysis,
+    /// The fields that it was written with, and its whole source.
+    fields: &'a [Field],
+    source: &'a [u8],
+    vector: Vec<f32>,
 }
 
 impl Reading {
     fn new(script: Arc<SearchScript>, schema: &Schema, meter: Meter) -> std::result::Result<Reading, Error> {
-        let mut ids = Vec::from_iter(script.fields.iter().filter(|field| field.kind.is_some()).map(|field| field.id));
+        let mut ids = Vec::from_iter(
+            script.fields.iter().filter(|field| field.kind.is_some() || field.is_vector.0).map(|field| field.id),
+        );
         ids.sort_unstable();
         meter.account.charge(if ids.is_empty() { 0 } else { schema.weight() })?;
         let schema = (!ids.is_empty()).then(|| schema.with_only(|id| ids.binary_search(&id).is_ok()));
@@ -87,12 +93,15 @@ impl Reading {
         meter: Meter,
         run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
     ) -> Result<std::result::Result<T, Error>> {
+        let mut fields = &[][..];
         if let (Some(schema), Some(source)) = (&self.schema, &document.source) {
             let extent = schema.extent_at(document.epoch).unwrap_or(schema.extent());
+            fields = &schema.fields[..extent.fields];
             meter
                 .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
         }
-        let mut fetched = Fetched { id: &document.id, visible, analysis: &self.analysis };
+        let (source, vector) = (document.source.as_deref().unwrap_or_default(), Vec::new());
+        let mut fetched = Fetched { id: &document.id, visible, analysis: &self.analysis, fields, source, vector };
         run_once(&mut self.runner, document.bytes(), meter, |runner| run(runner, &mut fetched))
     }
 }
@@ -118,6 +127,12 @@ impl DocValues for Fetched<'_> {
                 each(keyword)
             }
         });
+    }
+
+    fn vector(&mut self, FieldId(place): FieldId) -> Option<&[f32]> {
+        let field = self.fields.get(usize::from(place));
+        self.vector = field.and_then(|field| epochal_source::vectors::find(self.source, field)).unwrap_or_default();
+        Some(&self.vector)
     }
 
     fn stored(&self) -> Option<(&str, &[u8])> {
@@ -161,7 +176,7 @@ pub async fn add_fields(
 
 /// Whether no group can work out a key.
 pub fn needs_documents(key: &SortKey) -> bool {
-    matches!(&key.by, SortBy::Script(it) if it.script.reads_documents || it.script.reads_score)
+    matches!(&key.by, SortBy::Script(it) if it.script.reads_documents || it.script.reads_score || it.script.reads_vectors.0)
 }
 
 /// Answers a search with such keys. It reads the matches in the order of the keys before those, until no later one can

@@ -18,6 +18,7 @@ mod tests;
 mod text;
 mod tokens;
 mod varieties;
+mod vectors;
 
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
@@ -174,6 +175,7 @@ impl<'a> Compiler<'a> {
             "rank_feature" => self.with_options(Object::new("rank_feature", body)?, Self::rank_feature),
             "distance_feature" => self.with_options(Object::new("distance_feature", body)?, Self::distance_feature),
             "more_like_this" => self.with_options(Object::new("more_like_this", body)?, Self::more_like_this),
+            "knn" => self.on_field("knn", None, body, Self::knn),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
         }?;

@@ -141,7 +141,7 @@ impl Compiler<'_> {
         }
         if let Some(script) = options.take("script_score") {
             let mut script = Object::new("script_score", script)?;
-            found.push(Function::Script(self.script_in(&mut script, epochal_model::ScriptResult::Score)?));
+            found.push(self.score_function(&mut script)?);
             script.finish()?;
         }
         for (name, curve) in CURVES {

@@ -11,11 +11,11 @@ const CLAUSES_FOR_A_SCRIPT: usize = 32;
 
 impl Compiler<'_> {
     pub(super) fn script(&mut self, options: &mut Object) -> Result<Query> {
-        self.script_in(options, ScriptResult::Match).map(Query::Script)
+        self.compile_script(options.require("script")?, ScriptResult::Match).map(Query::Script)
     }
 
     pub(super) fn script_score(&mut self, options: &mut Object) -> Result<Query> {
-        let function = Function::Script(self.script_in(options, ScriptResult::Score)?);
+        let function = self.score_function(options)?;
         let min_score = options.read("min_score", json::number)?.map(|min| min as f32);
         self.min_scores += usize::from(min_score.is_some());
         if self.min_scores > super::scoring::MAX_MIN_SCORES {
@@ -36,9 +36,15 @@ impl Compiler<'_> {
         Ok(if is_scored { scored.into() } else { scored.query })
     }
 
-    pub(super) fn script_in(&mut self, options: &mut Object, result: ScriptResult) -> Result<Arc<ScriptUse>> {
+    pub(super) fn score_function(&mut self, options: &mut Object) -> Result<Function> {
+        let script = options.require("script")?;
+        self.knn_score(&script)?
+            .map_or_else(|| self.compile_script(script, ScriptResult::Score).map(Function::Script), Ok)
+    }
+
+    fn compile_script(&mut self, script: serde_json::Value, result: ScriptResult) -> Result<Arc<ScriptUse>> {
         self.require_documents("script")?;
         self.add_clauses(CLAUSES_FOR_A_SCRIPT)?;
-        crate::script::for_engine(options.require("script")?, result, self.schema, self.meter)
+        crate::script::for_engine(script, result, self.schema, self.meter)
     }
 }

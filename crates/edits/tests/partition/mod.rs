@@ -82,23 +82,26 @@ impl Partition {
         let bytes = shown
             .chain(edited.feeds.iter().map(|(_, changes)| changes))
             .chain(&edited.documents)
+            .chain(&edited.vectors)
             .map(|made| made.len())
             .sum();
         let mut places = Vec::from_iter(edited.feeds.iter().map(|(_, changes)| changes.as_ptr()));
         places.sort_unstable();
         let wide_rows = places.chunk_by(|a, b| a == b).filter(|same| same.len() > 1).count();
         let mut digest = Xxh3::new();
-        edited.documents.iter().for_each(|changes| digest.update(changes));
+        edited.documents.iter().chain(&edited.vectors).for_each(|changes| digest.update(changes));
         for (group, changes) in &edited.feeds {
             digest.update(&group.0.to_le_bytes());
             digest.update(changes);
         }
-        let changes = Vec::from_iter(edited.documents.into_iter().map(|changes| (self.index.id, changes)));
+        let mut changes = Vec::from_iter(edited.documents.into_iter().map(|changes| (self.index.id, changes)));
+        let chunks = changes.len();
+        changes.extend(edited.vectors.into_iter().map(|changes| (self.index.id.vectors(), changes)));
         self.store.apply(&head, &changes).unwrap();
         self.head = head;
         let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));
         let outcomes = requests.iter().map(|request| outcomes.by_ref().take(request.len()).collect()).collect();
-        Some(Applied { outcomes, bytes, wide_rows, chunks: changes.len(), digest: digest.digest() })
+        Some(Applied { outcomes, bytes, wide_rows, chunks, digest: digest.digest() })
     }
 }
 

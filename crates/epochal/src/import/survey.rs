@@ -30,7 +30,7 @@ const LEFT_BEHIND: &[&str] = &[
 /// Each may use those before it.
 const ANALYSIS_SECTIONS: [&str; 5] = ["char_filter", "tokenizer", "filter", "normalizer", "analyzer"];
 /// A field cannot do without these.
-const ESSENTIAL_OPTIONS: [&str; 3] = ["type", "scaling_factor", "value"];
+const ESSENTIAL_OPTIONS: [&str; 5] = ["type", "scaling_factor", "value", "dimension", "data_type"];
 
 type Object = Map<String, Value>;
 
@@ -185,7 +185,7 @@ fn every_obstacle_is_named_and_the_rest_is_kept() {
             "index.analysis.analyzer.plain.tokenizer": "standard",
         },
         "mappings": {"dynamic": "strict", "_size": {"enabled": true}, "properties": {
-            "picture": {"type": "knn_vector", "dimension": 8},
+            "picture": {"type": "knn_vector", "dimension": 8, "data_type": "binary"},
             "seller": {"dynamic": "strict", "properties": {"name": {
                 "type": "text", "analyzer": "plain", "similarity": "mine",
                 "fields": {"heard": {"type": "text", "analyzer": "heard"}, "count": {"type": "murmur3"}},
@@ -238,4 +238,13 @@ fn a_print_format_is_an_obstacle_only_if_it_would_change_an_answer() {
         Survey::of(&json!({"mappings": {"properties": {"listed": listed}}})).unwrap().obstacles.len()
     };
     assert_eq!(["dd.MM.yyyy", "yyyy"].map(obstacles), [0, 1]);
+}
+
+#[test]
+fn a_field_of_vectors_is_taken_with_its_method() {
+    let method = json!({"name": "hnsw", "engine": "faiss", "space_type": "cosinesimil"});
+    let mappings = json!({"properties": {"picture": {"type": "knn_vector", "dimension": 8, "method": method}}});
+    let settings = json!({"index.knn": "true", "index.knn.derived_source.enabled": "true"});
+    let survey = Survey::of(&json!({"settings": settings, "mappings": mappings})).unwrap();
+    assert_eq!((survey.definition()["mappings"].take(), survey.obstacles), (mappings, Vec::new()));
 }

@@ -47,6 +47,7 @@ mod synonyms;
 mod tasks;
 mod templates;
 mod transport;
+mod vectors;
 mod writes;
 
 use crate::harness::{Client, Reply, Server};

@@ -265,3 +265,19 @@ fn no_number_is_put_in_quotes_for_an_index_that_refuses_those() {
         assert_eq!(count(&client, json!({"term": {"zip": 1067}})), 1);
     }
 }
+
+#[test]
+fn a_field_of_vectors_takes_arrays_and_cells_in_brackets() {
+    let server = Server::start();
+    let client = server.client();
+    create_shop(&client, json!({"properties": {"picture": {"type": "knn_vector", "dimension": 2}}}));
+    stdout(import(&client, "{\"picture\": [1, 2]}\n{\"picture\": null}\n", &[]));
+    let csv = "name,picture\noak,\"[0.5, -1e-3]\"\npine,\nteak,[0.5 ... 1]\nash,\"[1,2,3]\"\n";
+    let complaint = complaint(import(&client, csv, &[]));
+    assert!(
+        complaint.contains("is not a vector such as") && complaint.contains("Expected: 2, Given: 3"),
+        "{complaint}"
+    );
+    assert_eq!(count(&client, json!({"knn": {"picture": {"vector": [0, 0], "k": 10}}})), 2);
+    assert_eq!(count(&client, json!({"match_all": {}})), 4);
+}

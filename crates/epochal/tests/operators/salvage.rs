@@ -679,3 +679,44 @@ fn the_results_of_keyed_writes_are_not_taken_for_a_deleted_index() {
     fs::remove_dir_all(data.join("partition-0/staging")).unwrap();
     assert!((1..=count).contains(&saved(&[data]).0));
 }
+
+#[test]
+fn a_document_is_saved_with_its_vector_or_not_at_all() {
+    const DIMENSION: u64 = 2000;
+    let listing = |id: u64, price: u64| {
+        let picture = Vec::from_iter((0..DIMENSION).map(|place| ((id + 1) * place * 7919 % 999_983) as f64));
+        json!({"text": "oak", "picture": picture, "price": price})
+    };
+    let dir = TempDir::new().unwrap();
+    let data = dir.path().join("data");
+    run_server(&data, |client| {
+        client
+            .put("/shop/_mapping", json!({"properties": {"picture": {"type": "knn_vector", "dimension": DIMENSION}}}))
+            .ok();
+        let bulk = |lines: &[Value]| {
+            assert_eq!(client.post_lines("/shop/_bulk?timeout=60s", lines.to_vec()).ok()["errors"], false)
+        };
+        let puts = (0..DOCUMENTS).flat_map(|id| [json!({"index": {"_id": id}}), listing(id, 1)]);
+        Vec::from_iter(puts).chunks(100).for_each(bulk);
+        wait_until("there is a checkpoint", || data.join("partition-0/store/manifest").exists());
+        bulk(&Vec::from_iter(
+            (0..DOCUMENTS).flat_map(|id| [json!({"update": {"_id": id}}), json!({"doc": {"price": 2}})]),
+        ));
+    });
+    let all = Value::from_iter((0..DOCUMENTS).map(|id| (id.to_string(), listing(id, 2))));
+    assert!(salvaged(&[&data]).0 == all);
+
+    // The largest file is one of vectors.
+    let copies = [30, 60].map(|percent| {
+        let copy = TempDir::new().unwrap();
+        copy_files(&data, copy.path());
+        lose_first_writes(copy.path());
+        flip(&largest(&copy.path().join("partition-0/store"), "rows"), percent);
+        copy
+    });
+    assert!(salvaged(&copies.each_ref().map(TempDir::path)).0 == all);
+    let some = salvaged(&[copies[0].path()]).0;
+    let some = some.as_object().unwrap();
+    assert!((DOCUMENTS - 100..DOCUMENTS).contains(&(some.len() as u64)), "{}", some.len());
+    assert!(some.iter().all(|(id, source)| all[id] == *source));
+}

@@ -298,6 +298,12 @@ impl Shared {
     /// Proposes an index, a change to its mapping or its settings, or a template.
     async fn define(&self, intent: Intent, terms: Terms, due: &Due) -> Result<Outcome, Error> {
         let deadline = due.by;
+        // The leader may be of an older build, which could not even read it.
+        let needed = epochal_compat::version_of(&intent);
+        if !self.is_at(needed, deadline).await? {
+            let reason = format!("this request takes cluster version {needed}; finish the upgrade first");
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
         if terms.limits == Limits::Waived {
             // One at a time, so that each is weighed with all those before it.
             let busy = |_| ErrorKind::Overloaded.because("not applied: other definitions are being restored");

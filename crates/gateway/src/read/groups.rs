@@ -4,10 +4,13 @@ use super::{Attempt, Reader};
 use crate::read::metering::Replies;
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Account, Epoch, Error, ErrorKind, GroupId, Hit, Index, Search, SourceFilter, Term};
+use epochal_model::{
+    Account, Epoch, Error, ErrorKind, FieldId, GroupId, Hit, Index, Search, SourceFilter, Target, Term,
+};
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
 use epochal_search::{Answer, Groups, Limits, PooledStatistics, Step};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -109,6 +112,14 @@ impl Groups for IndexAtEpoch<'_> {
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
         self.reader.gateway.work.count(self.index, group, term, postings);
+    }
+
+    async fn closeness(&self, hits: &[Hit], target: &Arc<Target>) -> Result<Vec<Option<f64>>, Error> {
+        self.reader.compare_vectors(self.index, hits, target).await
+    }
+
+    async fn vectors(&self, hits: &[Hit], field: FieldId) -> Result<Vec<Option<Bytes>>, Error> {
+        self.reader.fetch_vectors(self.index, hits, field).await
     }
 
     async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {

@@ -18,6 +18,7 @@ pub mod renewal;
 mod searches;
 pub(crate) mod sight;
 pub mod timeline;
+mod vectors;
 pub mod visible;
 
 use crate::admission::turns::ReadPermit;

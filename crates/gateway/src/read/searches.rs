@@ -47,8 +47,9 @@ impl Reader {
         Box::pin(async move {
             let groups = IndexAtEpoch::new(self, index, None);
             let estimates = self.gateway.lengths.estimates();
-            let filter = self.filter_of_key(index)?;
-            let filters = filter.as_slice();
+            let (filters, mut query) = (&self.filters(index)?, query.clone());
+            epochal_search::keep_neighbours_within(&mut query, filters);
+            let query = &query;
             match profile {
                 None => epochal_search::rewrite(&groups, estimates, index, query, filters).await,
                 Some(profile) => {

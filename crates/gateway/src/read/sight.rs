@@ -100,18 +100,24 @@ impl Reader {
         key.filter.as_deref().map(|filter| compile(self, index, filter)).transpose()
     }
 
+    /// Those of its key and of its alias.
+    pub(super) fn filters(&self, index: &Index) -> Result<Vec<Query>, Error> {
+        let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone());
+        Ok(self.filter_of_key(index)?.into_iter().chain(of_alias).collect())
+    }
+
     /// A search of only what it may see. Scores stay as they are.
     #[inline]
     pub(super) fn within_sight<'a>(&self, index: &Index, search: &'a Search) -> Result<Cow<'a, Search>, Error> {
         if self.sight.is_none() && self.narrowing.is_none() {
             return Ok(Cow::Borrowed(search));
         }
-        let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone());
-        let filter = Vec::from_iter(self.filter_of_key(index)?.into_iter().chain(of_alias));
+        let filter = self.filters(index)?;
         if filter.is_empty() {
             return Ok(Cow::Borrowed(search));
         }
         let mut search = search.clone();
+        epochal_search::keep_neighbours_within(&mut search.query, &filter);
         search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
         Ok(Cow::Owned(search))
     }

@@ -112,6 +112,13 @@ impl Replicas {
             this.partition(r.partition)?.read_kept_results(r).await
         });
         rpc.serve_with(self, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
+        rpc.serve_with(self, |this, r: CompareVectors| async move {
+            this.partition(r.0.partition)?.compare_vectors(r).await
+        });
+        rpc.serve_with(
+            self,
+            |this, r: FetchVectors| async move { this.partition(r.0.partition)?.fetch_vectors(r).await },
+        );
         rpc.serve_with(self, |this, r: ReadChanges| async move { this.partition(r.partition)?.read_changes(r).await });
         rpc.serve_with(self, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
         rpc.serve_with(

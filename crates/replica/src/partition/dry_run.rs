@@ -33,8 +33,8 @@ pub(super) fn dry_run<'a>(
     for (index, items) in indexes.filter_map(|index| Some((index, writes.get(&index.id)?))) {
         let edit = |it: &Snapshot| Editor::default().edit(&replica.host, (index, head), it, DRY_RUN_SEQ, items, budget);
         let edited = replica.read_latest(index.id, edit)?;
-        estimate.documents +=
-            edited.documents.iter().chain(&edited.change_log).map(|changes| changes.len() as u64).sum::<u64>();
+        let tables = [&edited.documents, &edited.vectors, &edited.change_log].into_iter().flatten();
+        estimate.documents += tables.map(|changes| changes.len() as u64).sum::<u64>();
         estimate.feeds += edited.feeds.iter().map(|(_, changes)| changes.len() as u64).sum::<u64>();
         estimate.is_over_budget |=
             edited.outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.kind == ErrorKind::NoRoom));

@@ -22,6 +22,7 @@ mod tests;
 mod throttle;
 pub mod transfer;
 mod transfer_pace;
+mod vectors;
 
 pub(crate) use records::SealedEpochs;
 pub use records::{Record, cluster_of, fingerprints_of, head_of};
@@ -182,9 +183,10 @@ impl Partition {
         // All that was made stays in memory until the horizon passes it, so new slices have to wait for it. But what is
         // replayed at a start or caught up on is passed soon, and the peers have held it to their rate.
         if self.replica.durable().is_some() && !self.replica.is_lagging.load(Relaxed) {
-            // What is counted takes five times its size in memory. A block of changes takes only its size, and a distinct
-            // keyword far more.
-            let counted = |(table, rows): &(IndexId, Bytes)| rows.len() / if table.is_volume() { 5 } else { 1 };
+            // What is counted takes five times its size in memory. A block of changes or a vector takes only its size, and a
+            // distinct keyword far more.
+            let is_bulky = |table: IndexId| table.is_volume() || table.owner() != table;
+            let counted = |(table, rows): &(IndexId, Bytes)| rows.len() / if is_bulky(*table) { 5 } else { 1 };
             let documents = changes[..own_changes].iter().map(counted);
             let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
             let shown = results.iter().flat_map(|(_, results)| results.iter()).flat_map(|result| &result.shown);
@@ -241,6 +243,7 @@ impl Partition {
                 return Ok(None);
             }
             changes.extend(edited.documents.into_iter().map(|documents| (index.id, documents)));
+            changes.extend(edited.vectors.into_iter().map(|vectors| (index.id.vectors(), vectors)));
             if let Some(recording) = head.recorded.0.get(&index.id) {
                 changes.extend(edited.change_log.into_iter().map(|blocks| (recording.volume, blocks)));
             }

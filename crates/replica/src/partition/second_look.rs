@@ -135,7 +135,7 @@ impl Partition {
 fn hashes_of(changes: &[(IndexId, Bytes)]) -> Hashes {
     let mut hashes = Hashes::new();
     for (index, changes) in changes {
-        let hash = hashes.entry(*index).or_default();
+        let hash = hashes.entry(index.owner()).or_default();
         *hash = xxh3_64_with_seed(changes, *hash);
     }
     hashes

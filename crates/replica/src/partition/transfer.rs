@@ -88,12 +88,14 @@ impl<'a> Packer<'a> {
         let entries = vec![Vec::new(); transfer.to.count.into()];
         let mut packer = Packer { replica, transfer, now, endangered: BTreeMap::new(), entries };
         for (index, seqs) in &transfer.seqs {
-            let endangered = replica.read_latest(*index, |before| {
-                let rows = written(*index).filter_map(|id| Some((before.find(id.as_bytes())?, id)));
-                let transferred = rows.filter(|(row, _)| row.seq() < seqs.start && !packer.has_expired(row));
-                transferred.map(|(row, id)| (row.seq(), Slot::of(id))).collect()
+            replica.read_latest(*index, |before| {
+                for (table, before) in tables(*index, before) {
+                    let rows = written(*index).filter_map(|id| Some((before.find(id.as_bytes())?, id)));
+                    let transferred = rows.filter(|(row, _)| row.seq() < seqs.start && !packer.has_expired(row));
+                    let endangered = transferred.map(|(row, id)| (row.seq(), Slot::of(id))).collect();
+                    packer.endangered.insert(table, endangered);
+                }
             })?;
-            packer.endangered.insert(*index, endangered);
         }
         Ok(packer)
     }
@@ -101,13 +103,15 @@ impl<'a> Packer<'a> {
     pub fn pack(mut self) -> Result<BTreeMap<PartitionId, Parcel>, Damage> {
         let Packer { replica, transfer, .. } = self;
         for (index, seqs) in &transfer.seqs {
-            replica.read_latest(*index, |after| self.pack_index(*index, after, seqs))?;
+            replica.read_latest(*index, |after| {
+                tables(*index, after).for_each(|(table, after)| self.pack_table(table, after, seqs));
+            })?;
         }
         let parcel = |entries: Vec<u8>| Parcel { checksum: xxh3_64(&entries), entries: entries.into() };
         Ok(transfer.to.ids().zip(self.entries.into_iter().map(parcel)).collect())
     }
 
-    fn pack_index(&mut self, index: IndexId, after: &Snapshot, seqs: &Range<Seq>) {
+    fn pack_table(&mut self, index: IndexId, after: &Snapshot, seqs: &Range<Seq>) {
         for (seq, slot) in self.endangered.remove(&index).unwrap_or_default() {
             if after.row(seq).is_none() {
                 self.add(slot, &Entry::Kill(index, seq));
@@ -141,6 +145,11 @@ impl<'a> Packer<'a> {
         let place = to.place_of(to.partition_of(slot)).expect("it is one of them");
         self.entries[place].extend_from_slice(&encode(entry));
     }
+}
+
+/// An index's vectors go by the same seqs as its documents. None is above that of its document, so they are there in time.
+fn tables(index: IndexId, snapshot: &Snapshot) -> impl Iterator<Item = (IndexId, &Snapshot)> {
+    [(index, snapshot)].into_iter().chain(snapshot.vectors().map(|vectors| (index.vectors(), vectors)))
 }
 
 /// The changes that an epoch's parcels make to a new partition's store.
@@ -203,13 +212,17 @@ pub(super) async fn fetch(
 pub(super) fn measure(snapshot: &Snapshot, from: Seq, max_bytes: usize) -> (Option<Seq>, usize) {
     let mut blob = Vec::new();
     let mut bytes = 0;
-    for row in snapshot.rows_from(from) {
+    let mut documents = snapshot.rows_from(from).peekable();
+    let mut vectors = snapshot.vectors().into_iter().flat_map(|table| table.rows_from(from)).peekable();
+    while let Some(seq) = documents.peek().into_iter().chain(vectors.peek()).map(Row::seq).min() {
         if bytes > max_bytes {
-            return (Some(row.seq()), bytes);
+            return (Some(seq), bytes);
         }
-        blob.clear();
-        row.blob(&mut blob);
-        bytes += ROW_BYTES + blob.len();
+        for row in documents.next_if(|it| it.seq() == seq).into_iter().chain(vectors.next_if(|it| it.seq() == seq)) {
+            blob.clear();
+            row.blob(&mut blob);
+            bytes += ROW_BYTES + blob.len();
+        }
     }
     (None, bytes)
 }

@@ -284,7 +284,10 @@ impl Parser<'_> {
                     Method::named(name),
                 ) {
                     (Some(function), _) => Kind::Function(function, arguments),
-                    (None, Some(method)) => Kind::Static(Type::def, method, arguments),
+                    (None, Some(method)) => {
+                        self.program.compares_vectors |= crate::vectors::space_of(method).is_some();
+                        Kind::Static(Type::def, method, arguments)
+                    }
                     _ => return Err(fault(format!("no function [{name}] takes {} arguments", arguments.len()))),
                 }
             }

@@ -40,6 +40,8 @@ pub struct Compiled {
     pub is_exhaustive: bool,
     /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
     pub documents: u64,
+    /// Set if only this field's lists may drive, since the order is by their postings' attachments.
+    pub driven_by: Option<FieldId>,
     /// By [`ListId`].
     pub lists: Vec<CompiledList>,
 }
@@ -188,6 +190,7 @@ impl Compiler<'_> {
                 is_scored,
                 is_exhaustive: is_exhaustive(search),
                 documents: 0,
+                driven_by: if let SortBy::Nearness(it) = &search.sort[0].by { Some(it.field) } else { None },
                 lists: self.lists,
             },
             self.unknown,
@@ -257,6 +260,7 @@ impl Compiler<'_> {
             | Query::LoosePhrase(_)
             | Query::PhrasePrefix(_)
             | Query::Delegated(_)
+            | Query::Nearest(_)
             | Query::Blended(..) => unreachable!("these have been rewritten"),
         };
         Ok((condition, Score::Constant(boost.unwrap_or(0.0))))

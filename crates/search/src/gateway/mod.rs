@@ -26,6 +26,7 @@ mod statistics;
 mod sweep;
 mod texts;
 mod two_phase;
+mod vectors;
 mod word_lists;
 
 pub use estimates::Estimates;
@@ -34,6 +35,7 @@ pub use pooled::PooledStatistics;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
 pub use spellings::{Frequency, Spelling};
+pub use vectors::{has_vectors, keep_neighbours_within};
 
 use crate::Limits;
 use crate::shortcut::Shortcut;
@@ -42,9 +44,10 @@ use bytes::Bytes;
 use compile::Compiled;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
+use epochal_model::{ErrorKind, FieldId, Target};
 use execute::Outcome;
 use rewrite::Setting;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// The groups of one index at one epoch.
 pub trait Groups: Sized + Sync {
@@ -58,6 +61,16 @@ pub trait Groups: Sized + Sync {
         hits: &[Hit],
         paths: &[String],
     ) -> impl Future<Output = Result<Vec<(Epoch, Bytes)>, Error>> + Send;
+
+    /// The [closeness](epochal_model::Space::closeness) of each hit's vector to a target, if it has one.
+    fn closeness(&self, _: &[Hit], _: &Arc<Target>) -> impl Future<Output = Result<Vec<Option<f64>>, Error>> + Send {
+        std::future::ready(Err(ErrorKind::IllegalArgument.because("these groups have no vectors")))
+    }
+
+    /// Each hit's vector in a field, as it is [stored](epochal_vectors::floats), if it has one.
+    fn vectors(&self, _: &[Hit], _: FieldId) -> impl Future<Output = Result<Vec<Option<Bytes>>, Error>> + Send {
+        std::future::ready(Err(ErrorKind::IllegalArgument.because("these groups have no vectors")))
+    }
 
     /// What the search's working memory is charged to.
     fn account(&self) -> &Account;
@@ -109,6 +122,9 @@ pub async fn search(
 ) -> Result<Found, Error> {
     let searcher = Searcher::new(groups, estimates, index);
     let is_plain = rewrite::is_best_as_it_is(index, &search.query);
+    if !is_plain && has_vectors(&search.query) {
+        return vectors::search(&searcher, search).await;
+    }
     if !is_plain && scripts::are_in(&search.query) || search.sort.iter().any(|key| matches!(key.by, SortBy::Script(_)))
     {
         return scripts::search(&searcher, search).await;
@@ -122,7 +138,7 @@ pub async fn search(
     two_phase::search(&searcher, search).await
 }
 
-/// A query that means the same at this epoch, with its fuzzy words and required phrases looked up. It is for running several times,
+/// A query that means the same at this epoch, with its vectors, fuzzy words and required phrases looked up. It is for running several times,
 /// and holds only for the documents that pass the filters.
 pub async fn rewrite(
     groups: &impl Groups,
@@ -134,9 +150,10 @@ pub async fn rewrite(
     let context = Vec::from_iter(filters.iter().filter(|filter| rewrite::can_be_context(index, filter)));
     let mut setting = Setting::SHARED;
     setting.context = &context;
-    let searcher = Searcher::new(groups, estimates, index);
-    searcher.look_up_typos(query).await?;
-    searcher.rewrite(query, setting).await
+    let (searcher, mut query) = (Searcher::new(groups, estimates, index), query.clone());
+    searcher.replace_vectors(&mut query, vectors::Surroundings::shared(filters)).await?;
+    searcher.look_up_typos(&query).await?;
+    searcher.rewrite(&query, setting).await
 }
 
 /// An index's share of the statistics by which some queries score.

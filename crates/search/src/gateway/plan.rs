@@ -484,6 +484,9 @@ impl Compiled {
     /// In postings scanned.
     fn cost_of_driving(&self, id: ListId, limits: Limits) -> u64 {
         let list = self.list(id);
+        if let Some(field) = self.driven_by {
+            return if list.field == Some(field) { 0 } else { u64::MAX };
+        }
         let short = u64::from(limits.short_list);
         // A term that no search has named lately may well be rare, but a list that is known to be short is a safer choice.
         self.cost_at_length(list, list.estimate.unwrap_or(short + 1), limits)

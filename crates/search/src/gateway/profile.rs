@@ -5,8 +5,10 @@ use crate::Limits;
 use crate::step::{Answer, Reply, Step};
 use bytes::Bytes;
 use epochal_model::{Account, Epoch, Error, GroupId, Hit, Index, Term};
+use epochal_model::{FieldId, Target};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// The work of some searches. A step that is sent to a second replica counts once.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -69,6 +71,16 @@ impl<G: Groups> Groups for Watched<'_, G> {
         }
         shards.into_iter().for_each(|shard| *profile.shards.entry(shard).or_default() += 1);
         Ok(answer)
+    }
+
+    async fn closeness(&self, hits: &[Hit], target: &Arc<Target>) -> Result<Vec<Option<f64>>, Error> {
+        self.profile.lock().documents_checked += hits.len() as u64;
+        self.groups.closeness(hits, target).await
+    }
+
+    async fn vectors(&self, hits: &[Hit], field: FieldId) -> Result<Vec<Option<Bytes>>, Error> {
+        self.profile.lock().documents_checked += hits.len() as u64;
+        self.groups.vectors(hits, field).await
     }
 
     async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {

@@ -39,9 +39,9 @@ pub fn is_best_as_it_is(index: &Index, query: &Query) -> bool {
 
 fn is_plain_itself(index: &Index, part: &Query) -> bool {
     match part {
-        _ if super::scripts::is_scripted(part) => false,
+        _ if super::scripts::is_scripted(part) || super::vectors::are_needed_by(part) => false,
         Query::Synonyms(..) | Query::Phrase(..) | Query::Script(_) => false,
-        Query::PhrasePrefix(_) | Query::Delegated(_) => false,
+        Query::PhrasePrefix(_) | Query::Delegated(_) | Query::Nearest(_) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::FunctionScore(scored) => !scored.functions.iter().any(|it| lacks_pivot(&it.function)),

@@ -59,6 +59,7 @@ fn ignores_score(function: &Function) -> bool {
     match function {
         Function::Constant(_) | Function::Random(..) | Function::Value(..) | Function::Decay(..) => true,
         Function::Feature(..) | Function::ValueOfObject(..) | Function::DecayOfObject(..) => true,
+        Function::Similarity(_) | Function::Listed(..) => true,
         Function::Script(it) => !it.script.reads_score,
     }
 }

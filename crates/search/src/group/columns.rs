@@ -4,7 +4,7 @@ use super::candidates::Candidates;
 use crate::condition::Predicate;
 use crate::order::{self, NormalizedKey};
 use crate::spelling::Speller;
-use epochal_model::{ColumnId, DistanceSort, SortKey, SortMode, Value, number};
+use epochal_model::{ColumnId, DistanceSort, Nearness, SortKey, SortMode, Value, number};
 use epochal_store::{Keywords, Numbers};
 use foldhash::HashMap;
 use std::ops::{Bound, Range, RangeBounds};
@@ -168,6 +168,15 @@ pub fn map_numbers<T: Clone>(of: &Candidates, column: ColumnId, f: impl Fn(&[i64
 /// Each candidate's distance, as a sort value.
 pub fn distances(of: &Candidates, sort: &DistanceSort) -> Vec<Option<i64>> {
     map_numbers(of, sort.field.column(), |points| sort.value(points).map(number::from_f64))
+}
+
+/// Each candidate's bound, as a sort value. They are postings of a cell.
+pub fn nearness(of: &Candidates, nearness: &Nearness) -> impl Iterator<Item = i64> + use<> {
+    let mut bounds = Vec::with_capacity(of.len());
+    of.postings.attachments(nearness.field, &of.places, |codes| nearness.estimator.append_bounds(codes, &mut bounds));
+    assert_eq!(bounds.len(), of.len(), "a cell drives the search");
+    epochal_store::count_values(of.len());
+    bounds.into_iter().map(number::from_f64)
 }
 
 pub fn pick<'a>(numbers: Numbers<'a>, mode: SortMode, of: &Candidates<'a>) -> Vec<Option<i64>> {

@@ -84,6 +84,9 @@ pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
             let distances = columns::distances(candidates, sort);
             distances.into_iter().map(|distance| order::number_key(by, distance)).collect()
         }
+        SortBy::Nearness(ref nearness) => {
+            columns::nearness(candidates, nearness).map(|bound| order::number_key(by, Some(bound))).collect()
+        }
         SortBy::Script(ref script) => {
             scripts::values(script, candidates).iter().map(|it| order::value_key(by, it)).collect()
         }
@@ -127,6 +130,11 @@ fn values(clause: &Clause, candidates: &Candidates, inner: (&Score, &Values<f64>
         }
         // Only a nested query has these.
         Function::ValueOfObject(..) | Function::DecayOfObject(..) => return Values::Same(0.0),
+        Function::Similarity(_) => unreachable!("it has been listed"),
+        Function::Listed(values, _) => {
+            let find = |seq| values.binary_search_by_key(seq, |&(seq, _)| seq).map_or(0.0, |at| values[at].1);
+            candidates.seqs().iter().map(find).collect()
+        }
         Function::Script(script) => {
             let mut lists = Vec::new();
             inner.0.probed_lists(&mut lists);

@@ -36,6 +36,7 @@ pub fn search(schema: &Schema, collection: &Collection, seq_nos: &BTreeMap<Seq, 
     let hit = |&(id, seq, fields, score): &(&String, Seq, &Fields, f64)| {
         let values = search.sort.iter().map(|key| match key.by {
             SortBy::Score => Some(Value::Number(number::from_f64(f64::from(score as f32)))),
+            SortBy::Nearness(_) => unreachable!("only the engine makes it"),
             SortBy::Distance(sort) => {
                 let mut points = numbers_of(fields, sort.field);
                 points.sort_unstable();
@@ -264,6 +265,7 @@ impl<'a> Naive<'a> {
             Query::Wildcard(wildcard) => words(&wildcard.field).any(|word| fits(word.as_bytes(), &wildcard.symbols)),
             Query::LoosePhrase(loose) if loose.slop > 0 => return self.sloppy_phrase(loose, boost, fields),
             Query::LoosePhrase(loose) => return self.loose_phrase(loose, boost, fields),
+            Query::Nearest(_) => unreachable!("the simulation of jobs has the twin of vectors"),
             Query::PhrasePrefix(_) | Query::Delegated(_) => unreachable!("these are held to OpenSearch's answers"),
             Query::Blended(wanted, others) => {
                 let counts: Vec<[f64; 3]> = wanted.iter().map(|(field, word, _)| self.counts(*field, word)).collect();
@@ -568,6 +570,7 @@ fn value_of(function: &Function, score: f64, seq: Seq, fields: &[Vec<Value>]) ->
         Function::Feature(..) | Function::ValueOfObject(..) | Function::DecayOfObject(..) => {
             unreachable!("these tests have no features or objects")
         }
+        Function::Similarity(_) | Function::Listed(..) => unreachable!("these tests have no vectors"),
         Function::Script(ref script) => run(script, fields, score),
         Function::Random(None, seed) => random(seed, &seq.to_le_bytes()),
         Function::Random(Some(field), seed) => match fields[usize::from(field.0)].iter().min() {

@@ -28,10 +28,17 @@ pub const FORMULAS: [(&str, Meaning); 3] = [
 
 pub fn script(source: &str, result: ScriptResult) -> Arc<ScriptUse> {
     let script = SearchScript {
+        reads_vectors: Default::default(),
         source: source.into(),
         params: "{}".into(),
         now: WallTime(0),
-        fields: vec![ScriptField { name: "f2".into(), id: NUMBERS, kind: Some(FieldKind::Long), is_nested: false }],
+        fields: vec![ScriptField {
+            name: "f2".into(),
+            id: NUMBERS,
+            kind: Some(FieldKind::Long),
+            is_nested: false,
+            is_vector: Default::default(),
+        }],
         reads_score: source.contains("_score"),
         reads_documents: false,
         reads_source: false,

@@ -53,6 +53,11 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Starts on a text that begins with a value.
+    pub fn at_value(text: &'a str) -> Cursor<'a> {
+        Cursor { text, at: 0, depth: 0 }
+    }
+
     /// Checks that the text has ended.
     pub fn finish(self) -> Result<(), Error> {
         if self.at == self.text.len() { Ok(()) } else { Err(malformed("content after the document's end", self.at)) }

@@ -148,6 +148,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         // These have been rewritten.
         Query::Term(..) | Query::Synonyms(..) | Query::Blended(..) => false,
         Query::Phrase(..) | Query::LoosePhrase(_) | Query::PhrasePrefix(_) | Query::Delegated(_) => false,
+        Query::Nearest(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
         Query::WithoutPositions | Query::Surveyed(_) | Query::Slots(..) => false,

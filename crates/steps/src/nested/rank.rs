@@ -49,7 +49,7 @@ fn value(key: &SortKey, object: NestedObject, score: f64) -> Option<Value> {
             let points = Vec::from_iter(values_of(object, sort.field)?.numbers());
             sort.value(&points).map(|distance| Value::Number(epochal_model::number::from_f64(distance)))
         }
-        SortBy::Script(_) => None,
+        SortBy::Script(_) | SortBy::Nearness(_) => None,
         SortBy::Objects(sort) => sort_value(sort, object.children),
         SortBy::Field(field, mode) => {
             let values = values_of(object, *field)?;

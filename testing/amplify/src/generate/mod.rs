@@ -18,6 +18,7 @@ mod query;
 mod reads;
 mod scripts;
 mod shop;
+mod vectors;
 mod writes;
 
 use dice::Dice;
@@ -123,13 +124,14 @@ static KINDS: [Kind; 31] = [
     read("observe", 1, management::observe),
     write("pin", 1, management::pin),
 ];
-static EXTREMES: [Kind; 6] = [
+static EXTREMES: [Kind; 7] = [
     write("wide-mappings", 1, extremes::wide_mappings),
     write("many-indexes", 3, extremes::many_indexes),
     read("listing", 4, extremes::listing),
     read("recursion", 1, extremes::recursion),
     read("time-zone", 1, extremes::time_zone),
     read("gzip", 1, extremes::gzip),
+    write("vectors", 2, vectors::story),
 ];
 
 /// The names of the kinds of request that follow a case's setup.

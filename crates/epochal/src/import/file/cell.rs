@@ -25,6 +25,8 @@ pub enum Conversion {
     Date(DateOrder),
     /// A date, whose field says how it is spelled.
     OwnFormat,
+    /// Numbers in brackets, as pandas and pgvector write them.
+    Vector,
 }
 
 const CUTS_A_FRACTION: &str = "has a fraction, which its field of whole numbers would cut off; create the index first, \
@@ -60,6 +62,11 @@ impl Conversion {
                     true => serde_json::to_writer(json, cell)?,
                     false => json.extend(plain.as_bytes()),
                 }
+            }
+            Conversion::Vector => {
+                let vector = serde_json::from_str::<Vec<serde_json::Number>>(bare).ok();
+                let vector = vector.with_context(|| format!("is not a vector such as [0.5, -1]: {bare:.64}"))?;
+                serde_json::to_writer(json, &vector)?;
             }
             Conversion::Date(_) if date::is_iso(bare) => serde_json::to_writer(json, bare)?,
             Conversion::Date(order) => {

@@ -231,6 +231,7 @@ impl<'a> Field<'a> {
                     && others.iter().chain([definition]).all(|it| mapping.takes_quotes(it));
                 Field { other_types, keeps_zeros, ..*self }.as_type(kind, true)?
             }
+            None if type_name == "knn_vector" => self.choice(Type::Text, Conversion::Vector),
             None => self.choice(Type::Text, Conversion::Text),
         };
         Ok(Choice { type_name: type_name.into(), to_map, copied_to: copied_to(definition), ..choice })

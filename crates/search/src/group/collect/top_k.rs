@@ -337,6 +337,9 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
             SortBy::Distance(ref sort) => {
                 columns::distances(matches, sort).into_iter().map(|it| it.map(Value::Number)).collect()
             }
+            SortBy::Nearness(ref nearness) => {
+                columns::nearness(matches, nearness).map(Value::Number).map(Some).collect()
+            }
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::SeqNo => numbers(Values::Each(matches.seq_nos().iter().map(|&it| it as i64).collect())).collect(),
             SortBy::Script(ref script) => crate::group::scripts::values(script, matches),

@@ -1,0 +1,271 @@
+//! How a partition keeps a document's vectors apart from its source, so that an edit which leaves them alone copies none.
+//!
+//! They are one row of the index's [table of vectors](epochal_model::IndexId::vectors), under the seq of the version that last changed
+//! them. The document's own row has that seq, a *lean* source with a [`GAP`] for each, and their *filings*:
+//!
+//! ```text
+//! blob of the vectors = id (field:u16 dimension:u16 value:f32*)*     by ascending field
+//! filings             = hash:u128 filing*                            likewise; the hash is of all that follows the id
+//! filing              = field:u16 gap:u32 cell:u32 bytes:u16 code    the gap is its place in the source
+//! ```
+//!
+//! Whoever reads the document gets its *whole* source, which takes no mapping. So does a write that may touch a vector.
+
+use crate::decision::check_bytes;
+use crate::documents::{ID_LENGTH, Stored, id_length};
+use bytes::Bytes;
+use epochal_model::cost::CostMeter;
+use epochal_model::{Action, Cell, Error, Field, FieldId, Schema, Seq, Target};
+use epochal_source::Analysis;
+use epochal_source::vectors::{self as json, GAP};
+use epochal_store::{ChangeWriter, Damage, Row, Snapshot};
+use epochal_vectors::{floats, put_floats};
+use std::{borrow::Cow, ops::Range};
+use xxhash_rust::xxh3::xxh3_128;
+
+const HASH_BYTES: usize = size_of::<u128>();
+/// No float takes more as JSON, with its comma. A vector always counts so towards the limit of a source, since it may come back
+/// longer than it was sent.
+const MAX_BYTES_OF_A_VALUE: usize = 17;
+/// For each byte of a whole source that is put together, and of a code that is passed on.
+pub(crate) const SPLICED_BYTE_COST: usize = 4;
+const CODE_BYTE_COST: usize = 8;
+
+/// Those of one version.
+#[derive(Clone)]
+pub(crate) struct Vectors<'a> {
+    /// That of their row.
+    pub seq: Seq,
+    pub filings: Cow<'a, [u8]>,
+    /// What follows the id in that row, if the store does not have it yet.
+    pub unstored: Option<Bytes>,
+}
+
+#[derive(Clone, Copy)]
+struct Filing<'a> {
+    field: FieldId,
+    gap: usize,
+    cell: Cell,
+    code: &'a [u8],
+}
+
+impl Filing<'_> {
+    fn put(self, out: &mut Vec<u8>) {
+        out.extend(self.field.0.to_le_bytes());
+        out.extend((self.gap as u32).to_le_bytes());
+        out.extend(self.cell.0.to_le_bytes());
+        out.extend((self.code.len() as u16).to_le_bytes());
+        out.extend_from_slice(self.code);
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+/// Each field's values, as they are stored.
+fn each_vector(mut bytes: &[u8]) -> impl Iterator<Item = (FieldId, &[u8])> {
+    std::iter::from_fn(move || {
+        let [field, dimension] = [take(&mut bytes)?, take(&mut bytes)?].map(u16::from_le_bytes);
+        Some((FieldId(field), bytes.split_off(..usize::from(dimension) * size_of::<f32>())?))
+    })
+}
+
+impl Vectors<'_> {
+    pub fn borrowed(&self) -> Vectors<'_> {
+        Vectors { seq: self.seq, filings: Cow::Borrowed(&self.filings), unstored: self.unstored.clone() }
+    }
+
+    pub fn owned(&self) -> Vectors<'static> {
+        Vectors { seq: self.seq, filings: self.filings.to_vec().into(), unstored: self.unstored.clone() }
+    }
+
+    fn filings(&self) -> impl Iterator<Item = Filing<'_>> {
+        let mut bytes = &self.filings[HASH_BYTES..];
+        std::iter::from_fn(move || {
+            let field = FieldId(u16::from_le_bytes(take(&mut bytes)?));
+            let [gap, cell] = [take(&mut bytes)?, take(&mut bytes)?].map(u32::from_le_bytes);
+            let code_bytes = u16::from_le_bytes(take(&mut bytes)?);
+            Some(Filing {
+                field,
+                gap: gap as usize,
+                cell: Cell(cell),
+                code: bytes.split_off(..usize::from(code_bytes))?,
+            })
+        })
+    }
+
+    /// Gives the analysis of their lean source their postings.
+    pub fn file(&self, analysis: &mut Analysis) {
+        self.filings().for_each(|Filing { field, cell, code, .. }| analysis.add_cell(field, cell, code));
+    }
+
+    /// The whole source. The snapshot is that of the documents.
+    pub fn splice(&self, lean: &[u8], snapshot: &Snapshot) -> Vec<u8> {
+        let mut blob = Vec::new();
+        let stored = self.unstored.as_deref().unwrap_or_else(|| read(row_of(snapshot, self.seq), &mut blob));
+        let mut vectors = Vec::from_iter(self.filings().map(|it| it.gap).zip(each_vector(stored).map(|it| it.1)));
+        vectors.sort_unstable();
+        Self::fill(lean, vectors, |values, out| json::write(floats(values), out))
+    }
+
+    /// The source with the same text in each gap.
+    pub fn with_marks(&self, lean: &[u8], mark: &str) -> Vec<u8> {
+        let mut gaps = Vec::from_iter(self.filings().map(|it| (it.gap, mark.as_bytes())));
+        gaps.sort_unstable();
+        Self::fill(lean, gaps, |mark, out| out.extend_from_slice(mark))
+    }
+
+    fn fill(lean: &[u8], gaps: Vec<(usize, &[u8])>, write: impl Fn(&[u8], &mut Vec<u8>)) -> Vec<u8> {
+        let room = gaps.iter().map(|(_, values)| values.len() / size_of::<f32>() * MAX_BYTES_OF_A_VALUE);
+        let (mut out, mut copied) = (Vec::with_capacity(lean.len() + room.sum::<usize>()), 0);
+        for (gap, values) in gaps {
+            out.extend_from_slice(&lean[copied..gap]);
+            write(values, &mut out);
+            copied = gap + GAP.len();
+        }
+        out.extend_from_slice(&lean[copied..]);
+        out
+    }
+
+    /// Adds their row, if the version with this seq is the first to have them.
+    pub fn store(&self, rows: &mut ChangeWriter, id: &str, seq: Seq) {
+        if let Some(stored) = self.unstored.as_ref().filter(|_| self.seq == seq) {
+            rows.row(seq);
+            rows.term(id.as_bytes(), 1);
+            rows.number(ID_LENGTH, id.len() as i64);
+            rows.blob(id.as_bytes());
+            rows.blob(stored);
+        }
+    }
+}
+
+/// Only a salvage meets a document without it.
+pub(crate) fn row_of(snapshot: &Snapshot, seq: Seq) -> Row<'_> {
+    let row = snapshot.vectors().and_then(|table| table.row(seq));
+    row.unwrap_or_else(|| Damage::new(format!("the vectors of seq {seq} are missing")).raise())
+}
+
+/// What follows the id.
+pub(crate) fn read<'b>(row: Row, blob: &'b mut Vec<u8>) -> &'b [u8] {
+    blob.clear();
+    row.blob(blob);
+    &blob[id_length(&row)..]
+}
+
+/// An index's fields of vectors.
+pub(crate) struct VectorFields<'a> {
+    schema: &'a Schema,
+    fields: Vec<(FieldId, &'a Field)>,
+}
+
+impl<'a> VectorFields<'a> {
+    pub fn of(schema: &'a Schema) -> VectorFields<'a> {
+        VectorFields { schema, fields: schema.iter().filter(|(_, field)| field.vector().is_some()).collect() }
+    }
+
+    /// Whether an update makes of a lean source just what it would make of the whole, with the same gaps. The old version
+    /// was written when the mapping had so many fields.
+    pub fn are_spared_by(&self, action: &Action<&[u8]>, known_fields: usize) -> bool {
+        let is_reached = |key: &str| self.fields.iter().any(|(_, field)| json::may_lead_to(key, field));
+        self.fields.iter().all(|(id, _)| usize::from(id.0) < known_fields)
+            && match action {
+                Action::Update(update) => !json::has_key(update.patch, is_reached),
+                Action::Script(update) => epochal_script::reaches_only(update.script, |key| !is_reached(key)),
+                _ => false,
+            }
+    }
+
+    /// The filings for a lean source, which an update that [spares](Self::are_spared_by) them has made of an older one.
+    pub fn carry(&self, lean: &[u8], old: &Vectors, meter: &CostMeter) -> Result<Vectors<'static>, Error> {
+        let (mut filings, mut bytes) = (Vec::with_capacity(old.filings.len()), lean.len());
+        filings.extend_from_slice(&old.filings[..HASH_BYTES]);
+        for filing in old.filings() {
+            let field = self.schema.field(filing.field);
+            meter.charge(lean.len() + CODE_BYTE_COST * filing.code.len())?;
+            let gap = json::locate(lean, field)?.filter(|gap| lean[gap.clone()] == *GAP.as_bytes());
+            Filing { gap: gap.expect("the update has spared it").start, ..filing }.put(&mut filings);
+            bytes += MAX_BYTES_OF_A_VALUE * field.vector().map_or(0, |options| usize::from(options.dimension));
+        }
+        check_bytes(bytes)?;
+        Ok(Vectors { seq: old.seq, filings: filings.into(), unstored: old.unstored.clone() })
+    }
+
+    /// Takes the vectors out of a whole source, if it has any, for a version with this seq. They keep the old ones' row if they
+    /// are the same.
+    pub fn lift(
+        &self,
+        whole: &[u8],
+        seq: Seq,
+        old: Option<&Vectors>,
+        meter: &CostMeter,
+    ) -> Result<Option<(Vec<u8>, Vectors<'static>)>, Error> {
+        let (mut found, mut stored) = (Vec::<(FieldId, Range<usize>, Vec<f32>)>::new(), Vec::new());
+        for &(id, field) in &self.fields {
+            meter.charge(whole.len())?;
+            let Some(span) = json::locate(whole, field)? else { continue };
+            let vector = json::read(&whole[span.clone()], field, meter)?;
+            stored.extend([id.0, vector.len() as u16].map(u16::to_le_bytes).as_flattened());
+            put_floats(&vector, &mut stored);
+            found.push((id, span, vector));
+        }
+        if found.is_empty() {
+            return Ok(None);
+        }
+        let mut by_place = Vec::from_iter(found.iter_mut().map(|(_, span, _)| span));
+        by_place.sort_unstable_by_key(|span| span.start);
+        let (mut lean, mut copied) = (Vec::new(), 0);
+        for span in by_place {
+            lean.extend_from_slice(&whole[copied..span.start]);
+            (copied, span.start) = (span.end, lean.len());
+            lean.extend_from_slice(GAP.as_bytes());
+        }
+        lean.extend_from_slice(&whole[copied..]);
+        check_bytes(lean.len() + MAX_BYTES_OF_A_VALUE * found.iter().map(|it| it.2.len()).sum::<usize>())?;
+
+        let mut filings = xxh3_128(&stored).to_le_bytes().to_vec();
+        let vectors = match old.filter(|old| old.filings.starts_with(&filings)) {
+            Some(same) => self.carry(&lean, same, meter)?,
+            None => {
+                for (field, span, vector) in found {
+                    let code = epochal_vectors::code(&vector);
+                    Filing { field, gap: span.start, cell: Cell::FIRST, code: &code }.put(&mut filings);
+                }
+                Vectors { seq, filings: filings.into(), unstored: Some(stored.into()) }
+            }
+        };
+        Ok(Some((lean, vectors)))
+    }
+}
+
+/// What `make` gives for the stored values that each of some versions has in a field, if it has any.
+fn map<T>(snapshot: &Snapshot, seqs: &[Seq], field: FieldId, mut make: impl FnMut(&[u8]) -> T) -> Vec<Option<T>> {
+    /// So many are looked up together, so that their cache misses overlap.
+    const AT_ONCE: usize = 32;
+    let (mut made, mut blob) = (Vec::with_capacity(seqs.len()), Vec::new());
+    for seqs in seqs.chunks(AT_ONCE) {
+        let documents = snapshot.rows(seqs.iter().copied());
+        let own = Vec::from_iter(documents.into_iter().map(|row| Stored::of(row?).vectors_seq));
+        let mut rows = snapshot.vectors().map(|table| table.rows(own.iter().flatten().copied())).into_iter().flatten();
+        made.extend(own.into_iter().map(|seq| {
+            let row = seq.map(|seq| rows.next().flatten().unwrap_or_else(|| row_of(snapshot, seq)))?;
+            each_vector(read(row, &mut blob)).find(|(own, _)| *own == field).map(|(_, values)| make(values))
+        }));
+    }
+    made
+}
+
+/// The [closeness](epochal_model::Space::closeness) of each of some versions' vectors to a target.
+pub fn compare(snapshot: &Snapshot, seqs: &[Seq], target: &Target) -> Vec<Option<f64>> {
+    let mut vector = Vec::new();
+    map(snapshot, seqs, target.field, |values| {
+        vector.clear();
+        vector.extend(floats(values));
+        target.space.closeness(&target.vector, &vector)
+    })
+}
+
+/// Each of some versions' vectors in a field, as it is [stored](epochal_vectors::floats).
+pub fn fetch(snapshot: &Snapshot, seqs: &[Seq], field: FieldId) -> Vec<Option<Bytes>> {
+    map(snapshot, seqs, field, Bytes::copy_from_slice)
+}

@@ -1,0 +1,65 @@
+# Vectors in one cell
+
+The question was how embeddings can share the index's one snapshot, without making the commonest edit, a change of price, dearer. [The guide](../../docs/vectors.md) has the contract.
+
+The plan is an inverted file: the cells of a quantizer are terms, and their postings carry short codes. This first part has one cell, trains nothing, and fixes the formats.
+A prototype of the whole had matched HNSW on one core without a filter (recall 0.955 in 0.8 ms at 1.28 million vectors), and had inserted for a ninth of its cost.
+A graph was not considered further, since its answers depend on the order of insertions and merges, which differ between replicas.
+
+## Where a vector lives
+
+| Option | A change of price, in µs of CPU | |
+| --- | --: | --- |
+| No vector | 17 | |
+| In the source, as JSON | 95 | Each edit copies and parses 5 to 8 KB |
+| In a second table of the partition, with 80 bytes in the document's row | 18 to 24 | Chosen |
+
+Those were estimates, made with fields of the same sizes. The row has a hash of the vectors, and each one's cell and code. So its posting can be removed without reading the vector, and a replacement with
+the same vector keeps the stored one. The source has `[]` in each vector's place, and the row says where. So a reader needs no mapping to put them back, and neither does a salvage.
+
+Vectors are kept as floats, and not as the text that was sent, which is three to five times as long. The price is that they come back in another spelling, as from OpenSearch 3.
+That first made a patch with the same vector look like a change, so the partition now compares such a patch after it has taken the vectors out.
+
+The partition makes the code, and not the gateway. A script's update, a restore and a mapping that changes under a write then need no path of their own.
+
+## Where a code lives
+
+| Option | Why |
+| --- | --- |
+| A column of the groups' rows | Every group that has any word of the document would store it, and a scan would miss the cache for each |
+| An *attachment* of the cell's posting | Chosen. One group stores it, a scan reads it in order, and a merge carries it from list to list |
+
+An attachment's width belongs to its list, and older segments have none, so no new format of segments was needed.
+
+## Which code
+
+One bit for each dimension, after a rotation (RaBitQ), has an error that falls with the root of the dimension. That is small at 384, and useless at 3. So there are three codes:
+the floats themselves up to 32 dimensions, a byte for each up to 255, and signs beyond. Each gives a bound as well as an estimate.
+
+All of them use only operations that IEEE 754 defines exactly, in a fixed order. Wider instructions are chosen at run time, and only do more of those at once.
+Recorded hashes of codes and of feeds guard that. They have been run only on x86-64.
+
+## How many are compared exactly
+
+The prototype compared a fixed 100, which gave a recall of 0.991 at 320,000 vectors. But vectors that lie close together have codes that differ less than their errors, and a fixed number then misses in silence.
+So the gateway goes on while a bound, which is the estimate and two standard errors, beats the k-th score. It stops at 4,096.
+
+A filter that leaves at most 1,024 vectors has them all compared. That is decided by counting them, and never by an estimate of a list's length, since gateways differ in those and must not differ in their answers.
+
+## What the codebook will need
+
+It needs no other layout. A filing already names its cell in 32 bits, and has a code of any length. The first cell stays, for what has not been filed elsewhere. A reissue that carries another cell and code refiles a
+vector without copying it. What is missing is the codebook's own index, its generation in the coordinator, a way for a gateway to pass a cell with a write, and the choice of cells in `find_nearest`.
+
+## Measured
+
+WANDS's 42,994 real titles and 480 queries were embedded by `all-MiniLM-L6-v2`, as 8-bit ONNX. Prices are random. One node with one copy was asked through HTTP, on three cores of a busy machine, so times are noisy.
+
+| Filter on the price | Recall of 10 | The worst query |
+| --- | --: | --: |
+| None | 0.998 | 0.9 |
+| A half | 0.999 | 0.9 |
+| A tenth | 0.998 | 0.9 |
+| A hundredth | 1 | 1 |
+
+In a build for tests, three turns of 100,000 changes of price took 19.0, 18.9 and 24.5 µs of CPU each without vectors, and 23.4, 23.1 and 23.1 with them. The index took 9.6 MB without, and 80 MB with.
