@@ -78,10 +78,14 @@ pub mod typos {
     pub const MIN_WORDS: usize = 2;
     /// So is a search with a filter that has so many times fewer postings than its words.
     pub const POSTINGS_PER_FILTERED: u64 = 256;
+    /// Words are fetched only for the documents of others if they have so many times as many postings.
+    pub const MIN_FOLLOWING_PER_LEADING: u64 = 2;
+    /// So many of their postings then cost as much as one that is fetched.
+    pub const FOLLOWING_PER_LEADING: u64 = 8;
     /// One step sweeps the postings of up to so many of a pass's ranges.
     pub const RANGES_PER_SWEEP: u64 = 4;
-    /// A sweep is declined if it would have to probe for more pairs of a posting and a word than so many rounds hold.
-    pub const ROUNDS_OF_UNTOLD: usize = 2;
+    /// A sweep is declined if it would have to probe for more words than this for each of its postings, beyond a round's worth.
+    pub const UNTOLD_PER_POSTING: usize = 2;
 }
 
 /// How many candidates a pass takes into each round of probes.

@@ -44,6 +44,14 @@ impl PackedSeqs {
         PackedSeqs { len: seqs.len(), first, gaps: bytes.into() }
     }
 
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
     pub fn unpacked_bytes(&self) -> usize {
         self.len.saturating_mul(size_of::<Seq>())
     }

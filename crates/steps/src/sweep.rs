@@ -32,6 +32,8 @@ pub struct Spell {
     pub short_list: u32,
     /// No other postings are listed.
     pub seqs: Range<Seq>,
+    /// If set, those of other versions may be left out too.
+    pub among: Option<PackedSeqs>,
 }
 
 /// The answer to a [`Spell`].
@@ -51,8 +53,11 @@ pub struct Held {
     pub term: Term,
     pub holders: u64,
     /// Its postings, dead or alive, if it is listed.
-    pub postings: Option<(PackedSeqs, PackedFrequencies)>,
+    pub postings: Option<SmallVec<[Piece; 1]>>,
 }
+
+/// Some thousands of a list's postings at the most, so that neither side needs room for all of them unpacked.
+pub type Piece = (PackedSeqs, PackedFrequencies);
 
 /// Finds the matches among one group's postings of many words.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +112,16 @@ pub struct Formula {
 }
 
 impl Formula {
+    /// Some lists of which every document that meets it is in one, and their cost. They are the cheapest if no list is named twice.
+    pub fn cheapest(&self, cost: &impl Fn(usize) -> u64) -> (u64, u64) {
+        let direct =
+            (0..Formula::MAX_LISTS).filter(|list| self.lists >> list & 1 == 1).map(|list| (cost(list), 1 << list));
+        let mut options = Vec::from_iter(direct.chain(self.inner.iter().map(|inner| inner.cheapest(cost))));
+        options.sort_unstable();
+        options.truncate((options.len() + 1).saturating_sub(self.needed as usize));
+        options.into_iter().fold((0, 0), |(sum, all), (cost, lists)| (sum.saturating_add(cost), all | lists))
+    }
+
     /// The most lists that a sweep's pass can have.
     pub const MAX_LISTS: usize = u64::BITS as usize;
 
@@ -138,11 +153,14 @@ impl Sweep {
 }
 
 impl Held {
-    /// About how much memory it takes once its postings are unpacked.
+    /// How many postings it lists.
+    pub fn listed(&self) -> usize {
+        self.postings.iter().flatten().map(|(seqs, _)| seqs.len()).sum()
+    }
+
+    /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        size_of::<Held>()
-            + self.term.as_bytes().len()
-            + self.postings.as_ref().map_or(0, |it| it.0.unpacked_bytes() * 3 / 2)
+        size_of::<Held>() + self.term.as_bytes().len() + 4 * self.listed()
     }
 }
 

@@ -68,7 +68,7 @@ mod words;
 pub use changes::{ChangeWriter, trace_terms};
 pub use checkpoint::{Export, Flaws, Space, checkpoint_in, lacks_manifest};
 pub use commons::Commons;
-pub use epochal_segment::codec::prefetch;
+pub use epochal_segment::codec::{gallop, prefetch};
 pub use epochal_segment::column::Bounds;
 pub use epochal_segment::companions::{Companions, Text};
 pub use epochal_segment::damage::Damage;

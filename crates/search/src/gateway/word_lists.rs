@@ -7,6 +7,7 @@ use super::compile::field;
 use super::expand::word_of;
 use super::rewrite::{holds_throughout, is_text};
 use super::{Groups, Searcher};
+use crate::packing::PackedSeqs;
 use crate::place::Place;
 use crate::score::FieldStatistics;
 use crate::step::{Reply, Request, Terms, unexpected};
@@ -58,6 +59,15 @@ impl Learnt {
     }
 }
 
+/// Whose postings come with their frequencies.
+#[derive(Clone)]
+pub enum Listing {
+    None,
+    Rare,
+    /// Those of all words, within some seqs, and if any versions are named then at least theirs.
+    All(Range<Seq>, Option<PackedSeqs>),
+}
+
 /// Each group's nearest words so far, and how many it was asked for.
 type Shares = BTreeMap<GroupId, (usize, Vec<(f32, Held)>)>;
 
@@ -107,6 +117,8 @@ impl<G: Groups> Searcher<'_, G> {
         }
         let groups = Vec::from_iter(self.searched_groups());
         let mut terms = self.by_group(terms);
+        let is_of_one_text = typos.iter().all(|typo| typo.field == typos[0].field);
+        let listing = if is_of_one_text { Listing::Rare } else { Listing::None };
         while !open.is_empty() {
             let mut wanted = BTreeMap::<GroupId, Vec<(usize, usize)>>::new();
             for (place, (typo, shares)) in open.iter().enumerate() {
@@ -118,7 +130,7 @@ impl<G: Groups> Searcher<'_, G> {
                 let typo = |&(place, max_words): &(usize, usize)| Fuzzy { max_words, ..open[place].0.clone() };
                 (group, wanted.iter().map(typo).collect(), terms.remove(&group).unwrap_or_default())
             };
-            let replies = self.ask_to_spell(wanted.iter().map(request).collect(), None, 0..Seq::MAX).await?;
+            let replies = self.ask_to_spell(wanted.iter().map(request).collect(), listing.clone()).await?;
 
             let (mut lacking, mut shares) = (vec![false; open.len()], Vec::new());
             for ((group, wanted), spelt) in wanted.into_iter().zip(replies) {
@@ -176,23 +188,18 @@ impl<G: Groups> Searcher<'_, G> {
     /// Learns the frequencies of those of some terms that it has not.
     pub(super) async fn look_up_terms(&self, terms: impl Iterator<Item = &Term>) -> Result<(), Error> {
         let unknown = Terms::from_iter(terms.filter(|term| self.learnt.lock().holders(term).is_none()).cloned());
-        self.learn_shares(self.shares_of(unknown, None, 0..Seq::MAX).await?);
+        self.learn_shares(self.shares_of(unknown, Listing::Rare).await?);
         Ok(())
     }
 
-    /// Each group's share of some terms, with its postings within some seqs if they are few enough.
-    pub(super) async fn shares_of(
-        &self,
-        terms: Terms,
-        max_listed: Option<u64>,
-        seqs: Range<Seq>,
-    ) -> Result<Vec<(GroupId, Held)>, Error> {
+    /// Each group's share of some terms.
+    pub(super) async fn shares_of(&self, terms: Terms, listing: Listing) -> Result<Vec<(GroupId, Held)>, Error> {
         let by_group = self.by_group(terms);
         let steps =
             by_group.iter().flat_map(|(&group, terms)| terms.chunks(TERMS_IN_A_STEP).map(move |it| (group, it)));
         let steps = Vec::from_iter(steps.map(|(group, terms)| (group, Vec::new(), Terms::from(terms))));
         let groups = Vec::from_iter(steps.iter().map(|step| step.0));
-        let replies = groups.into_iter().zip(self.ask_to_spell(steps, max_listed, seqs).await?);
+        let replies = groups.into_iter().zip(self.ask_to_spell(steps, listing).await?);
         Ok(replies.flat_map(|(group, spelt)| spelt.terms.into_iter().map(move |held| (group, held))).collect())
     }
 
@@ -212,20 +219,25 @@ impl<G: Groups> Searcher<'_, G> {
     async fn ask_to_spell(
         &self,
         steps: Vec<(GroupId, Vec<Fuzzy>, Terms)>,
-        max_listed: Option<u64>,
-        seqs: Range<Seq>,
+        listing: Listing,
     ) -> Result<Vec<Spelt>, Error> {
+        let (max_listed, seqs, among) = match listing {
+            Listing::None => (Some(0), 0..Seq::MAX, None),
+            Listing::Rare => (None, 0..Seq::MAX, None),
+            Listing::All(seqs, among) => (Some(u64::MAX), seqs, among),
+        };
         let ask = async |(group, typos, terms): (GroupId, Vec<Fuzzy>, Terms)| {
             let of_terms = terms.iter().filter_map(|term| Term::field_of(term.as_bytes()));
             let mut fields = Vec::from_iter(typos.iter().map(|typo| typo.field).chain(of_terms));
             fields.sort_unstable();
             fields.dedup();
             let (lens, short_list) = ((typos.len(), terms.len()), self.groups.limits().short_list);
-            let spell = Spell { typos, terms, fields, max_listed, short_list, seqs: seqs.clone() };
+            let spell =
+                Spell { typos, terms, fields, max_listed, short_list, seqs: seqs.clone(), among: among.clone() };
             match self.ask(group, Request::Spell(spell.into())).await? {
                 Reply::Spelt(spelt) if (spelt.typos.len(), spelt.terms.len()) == lens => {
                     // Whole lists are charged for by whoever asks for them, and only while they are joined.
-                    self.groups.account().charge(if max_listed.is_some() { 0 } else { spelt.bytes() / 4 })?;
+                    self.groups.account().charge(if max_listed == Some(u64::MAX) { 0 } else { spelt.bytes() })?;
                     self.learnt.lock().note(&spelt);
                     Ok(*spelt)
                 }

@@ -68,7 +68,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Survey(pattern) => patterns::survey(snapshot, pattern),
         Request::ScoreAll { terms, max } => rare::score_all(snapshot, terms, *max),
         Request::Occurrences { terms, max } => occurrences::count(snapshot, terms, *max as usize),
-        Request::Spell(wanted) => spell::answer(snapshot, wanted),
+        Request::Spell(wanted) => spell::answer(snapshot, wanted)?,
         Request::Sweep(wanted) => Box::pin(sweep::answer(snapshot, group, wanted, peers)).await?,
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,

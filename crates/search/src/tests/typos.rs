@@ -122,7 +122,8 @@ fn sweeps_are_exact_under_edits_pins_and_splits() {
     let mut taken = BTreeMap::new();
     super::seeds(16).for_each(|seed| check_history(seed, if seed % 8 == 7 { 5000 } else { 300 }, 12, &mut taken));
     println!("{taken:#?}");
-    let ways = [Shortcut::SweptByFeatures, Shortcut::SweptByLists, Shortcut::SweepProbes].map(|it| format!("{it:?}"));
+    let ways = [Shortcut::SweptByFeatures, Shortcut::SweptByLists, Shortcut::SweepProbes, Shortcut::ListedAmong]
+        .map(|it| format!("{it:?}"));
     for way in ways.iter().map(String::as_str).chain(["walks", "word lists"]) {
         assert!(taken.get(way) >= Some(&20), "too few took {way}: {taken:?}");
     }

@@ -10,14 +10,18 @@ use super::compile::Compiled;
 use super::execute::{BYTES_OF_A_LONG_MERGE, COPIES_IN_A_MERGE, Merged};
 use super::plan::{Overlap, depth_of, goal_of};
 use super::rewrite::holds_throughout;
+use super::word_lists::Listing;
 use super::{Groups, Searcher};
 use crate::condition::{Condition, ListId};
+use crate::packing::PackedSeqs;
 use crate::shortcut::Shortcut;
 use crate::step::{List, Pass, ProbedList, Reply, Request, Terms, unexpected};
-use crate::sweep::{Driver, Held, Sweep, Word};
-use crate::tuning::typos::{MIN_WORDS, POSTINGS_PER_FILTERED, RANGES_PER_SWEEP};
+use crate::sweep::{Driver, Formula, Held, Sweep, Word};
+use crate::tuning::typos::{
+    FOLLOWING_PER_LEADING, MIN_FOLLOWING_PER_LEADING, MIN_WORDS, POSTINGS_PER_FILTERED, RANGES_PER_SWEEP,
+};
 use collapse::{Collapsed, collapse, lists_of_words};
-use epochal_model::{Bool, Error, Found, GroupId, Query, Search, Seq, Term};
+use epochal_model::{Account, Bool, Error, Found, GroupId, Query, Search, Seq, Term};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use join::{Listed, join};
 use std::collections::BTreeMap;
@@ -25,8 +29,10 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A listed posting is packed, unpacked, and may be in the join and in a step.
-const BYTES_FOR_A_POSTING: usize = 48;
+/// A listed posting is packed, and may be in what the join finds and in a step.
+const BYTES_FOR_A_POSTING: usize = 24;
+/// The listed postings are joined in at most so many ranges of seqs, one after another.
+const MAX_RANGES: u64 = 256;
 /// A group's long sweep is cut into at most so many steps, which run side by side.
 const MAX_STEPS_OF_A_GROUP: u64 = 16;
 /// So many postings are joined in about a millisecond.
@@ -157,8 +163,12 @@ impl<G: Groups> Sweeps<'_, G> {
                 |word: &usize| learnt.shares[&words[*word].term].iter().any(|it| it.1.postings.is_none());
             (Vec::from_iter((0..listed).filter(lacks_postings)), learnt.seqs.clone().unwrap_or_default())
         };
-        let postings: u64 = to_fetch.iter().map(|&word| self.holders[word]).sum();
-        let ranges = cut(&seqs, &used, postings.div_ceil(u64::from(limits.range_postings.max(1)).max(postings / 256)));
+        let (leading, following) = self.leading_and_following(listed, to_fetch);
+        let [of_leading, of_following] =
+            [&leading, &following].map(|it| it.iter().map(|&it| self.holders[it]).sum::<u64>());
+        let postings = of_leading + of_following / FOLLOWING_PER_LEADING;
+        let ranges =
+            cut(&seqs, &used, postings.div_ceil(u64::from(limits.range_postings.max(1)).max(postings / MAX_RANGES)));
         groups.note_plan(&Outline {
             depth: depth_of(self.search),
             holders: &self.holders,
@@ -174,15 +184,12 @@ impl<G: Groups> Sweeps<'_, G> {
             if count_limit == 0 && self.search.size == 0 {
                 break;
             }
-            let terms = Terms::from_iter(to_fetch.iter().map(|&word| words[word].term.clone()));
-            let fetched = self.searcher.shares_of(terms, Some(u64::MAX), seqs.clone()).await?;
-            let (lists, places) = self.unpack(listed, &fetched, &seqs, &account)?;
-            drop(fetched);
-            if lists.iter().map(|list| list.seqs.len()).sum::<usize>() > POSTINGS_OF_A_LONG_JOIN {
+            let fetched = self.fetch(&leading, &following, &seqs, &account).await?;
+            if fetched.iter().map(|(_, held)| held.listed()).sum::<usize>() > POSTINGS_OF_A_LONG_JOIN {
                 groups.give_way().await?;
             }
             let pass = Pass { count_limit, threshold: merged.hits.last().cloned(), seqs, ..self.pass() };
-            let steps = self.steps(listed, lists, places, pass, &used);
+            let steps = self.steps(listed, fetched, pass, &used, &account)?;
             account.charge(steps.len() * (words.len() * size_of::<Word>() + self.pass().bytes()))?;
             let send = async |(group, sweep): (GroupId, Sweep)| {
                 let reply = self.searcher.ask(group, Request::Sweep(sweep.into())).await?;
@@ -213,46 +220,60 @@ impl<G: Groups> Sweeps<'_, G> {
         Ok(Some(merged.found(self.search, self.count_limit)))
     }
 
-    /// The postings of the listed words within some seqs, and the group of each list.
-    fn unpack(
-        &self,
-        listed: usize,
-        fetched: &[(GroupId, Held)],
-        seqs: &Range<Seq>,
-        account: &epochal_model::Account,
-    ) -> Result<(Vec<Listed>, Vec<GroupId>), Error> {
-        let mut by_term = foldhash::HashMap::<&Term, Vec<_>>::default();
-        fetched.iter().for_each(|share| by_term.entry(&share.1.term).or_default().push(share));
-        let (learnt, mut lists, mut groups) = (self.searcher.learnt.lock(), Vec::new(), Vec::new());
-        for (term, word) in self.collapsed.words[..listed].iter().map(|word| &word.term).zip(0..) {
-            for (group, held) in by_term.remove(term).unwrap_or_else(|| learnt.shares[term].iter().collect()) {
-                let (packed, packed_frequencies) = held.postings.as_ref().ok_or_else(|| unexpected(*group))?;
-                account.charge(packed.unpacked_bytes() / size_of::<Seq>() * BYTES_FOR_A_POSTING)?;
-                let mut list = Listed { word, seqs: packed.unpack()?, frequencies: Vec::new() };
-                packed_frequencies.unpack(list.seqs.len(), &mut list.frequencies)?;
-                let [start, end] = [seqs.start, seqs.end].map(|end| list.seqs.partition_point(|&seq| seq < end));
-                list.seqs.truncate(end);
-                list.frequencies.truncate(end);
-                list.seqs.drain(..start.min(end));
-                list.frequencies.drain(..start.min(end));
-                if !list.seqs.is_empty() {
-                    lists.push(list);
-                    groups.push(*group);
-                }
-            }
+    /// Parts the words that have to be fetched. If every match has one of a few short lists, those *lead*, all of their words are
+    /// given, and the others need be fetched only for their documents.
+    fn leading_and_following(&self, listed: usize, to_fetch: Vec<usize>) -> (Vec<usize>, Vec<usize>) {
+        let Collapsed { formula, words, .. } = &self.collapsed;
+        let mut postings = [0; Formula::MAX_LISTS];
+        for (word, holders) in words.iter().zip(&self.holders) {
+            word.uses.iter().for_each(|&(list, _)| postings[usize::from(list)] += holders);
         }
-        Ok((lists, groups))
+        let (of_leading, lists) = formula.cheapest(&|list| postings[list]);
+        let leads = |word: &usize| bits_of(&words[*word].uses) & lists != 0;
+        let following = Vec::from_iter(to_fetch.iter().copied().filter(|word| !leads(word)));
+        let of_following: u64 = following.iter().map(|&word| self.holders[word]).sum();
+        let least =
+            of_leading.saturating_add(self.searcher.groups.limits().short_list.into()) * MIN_FOLLOWING_PER_LEADING;
+        if listed < words.len() || of_following < least {
+            return (to_fetch, Vec::new());
+        }
+        Shortcut::ListedAmong.note();
+        ((0..listed).filter(leads).collect(), following)
+    }
+
+    /// The postings of some words within some seqs.
+    async fn fetch(
+        &self,
+        leading: &[usize],
+        following: &[usize],
+        seqs: &Range<Seq>,
+        account: &Account,
+    ) -> Result<Vec<(GroupId, Held)>, Error> {
+        let terms = |words: &[usize]| Terms::from_iter(words.iter().map(|&it| self.collapsed.words[it].term.clone()));
+        let mut fetched = self.searcher.shares_of(terms(leading), Listing::All(seqs.clone(), None)).await?;
+        if !following.is_empty() {
+            account.charge(fetched.iter().map(|(_, held)| held.listed()).sum::<usize>() * 2 * size_of::<Seq>())?;
+            let mut among = Vec::new();
+            for (seqs, _) in fetched.iter().flat_map(|(_, held)| held.postings.iter().flatten()) {
+                among.extend(seqs.unpack()?);
+            }
+            among.sort_unstable();
+            among.dedup();
+            let listing = Listing::All(seqs.clone(), Some(PackedSeqs::new(&among)));
+            fetched.extend(self.searcher.shares_of(terms(following), listing).await?);
+        }
+        Ok(fetched)
     }
 
     /// A word drives if a document could match by it and the later words that it can know of.
     fn steps(
         &self,
         listed: usize,
-        lists: Vec<Listed>,
-        places: Vec<GroupId>,
+        fetched: Vec<(GroupId, Held)>,
         pass: Pass,
         used: &Range<Seq>,
-    ) -> Vec<(GroupId, Sweep)> {
+        account: &Account,
+    ) -> Result<Vec<(GroupId, Sweep)>, Error> {
         let Collapsed { formula, words, .. } = &self.collapsed;
         let bits = Vec::from_iter(words.iter().map(|word| bits_of(&word.uses)));
         let from = |word: usize| bits[word..].iter().fold(0, |all, bits| all | bits);
@@ -264,12 +285,24 @@ impl<G: Groups> Sweeps<'_, G> {
             *sum += postings;
             drivers.push(Driver { word: word as u32, term: words[word].term.clone(), shared });
         };
-        for ((list, group), shared) in lists.iter().zip(places).zip(join(&lists, &bits, unlisted, formula)) {
+        let mut by_term = foldhash::HashMap::<&Term, Vec<_>>::default();
+        fetched.iter().for_each(|share| by_term.entry(&share.1.term).or_default().push(share));
+        let (learnt, mut lists, mut places) = (self.searcher.learnt.lock(), Vec::new(), Vec::new());
+        for (term, word) in words[..listed].iter().map(|word| &word.term).zip(0..) {
+            for (group, held) in by_term.remove(term).unwrap_or_else(|| learnt.shares[term].iter().collect()) {
+                let pieces = held.postings.as_ref().ok_or_else(|| unexpected(*group))?;
+                account.charge(held.listed() * BYTES_FOR_A_POSTING)?;
+                lists.extend((!pieces.is_empty()).then_some(Listed { word, pieces }));
+                places.extend((!pieces.is_empty()).then_some(*group));
+            }
+        }
+        for ((list, group), shared) in
+            lists.iter().zip(places).zip(join(&lists, (&pass.seqs, used), &bits, unlisted, formula)?)
+        {
             if shared.is_some() || formula.holds(bits[list.word as usize] | unlisted) {
                 add(group, list.word as usize, 0, shared);
             }
         }
-        let learnt = self.searcher.learnt.lock();
         for word in (listed..words.len()).take_while(|&word| formula.holds(from(word))) {
             let shares = learnt.shares[&words[word].term].iter().filter(|(_, held)| held.holders > 0);
             shares.for_each(|(group, held)| add(*group, word, held.holders, None));
@@ -290,7 +323,7 @@ impl<G: Groups> Sweeps<'_, G> {
                 steps.push((group, sweep));
             }
         }
-        steps
+        Ok(steps)
     }
 
     fn pass(&self) -> Pass {

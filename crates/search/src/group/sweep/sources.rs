@@ -6,7 +6,7 @@ use crate::group::window::DriverList;
 use crate::shortcut::Shortcut;
 use crate::step::{ProbedList, unexpected};
 use crate::sweep::Shared;
-use crate::tuning::typos::ROUNDS_OF_UNTOLD;
+use crate::tuning::typos::UNTOLD_PER_POSTING;
 use epochal_model::{Account, Error, Seq, Term};
 use epochal_store::{Masks, Sieve, Sighting, Wanted};
 use std::collections::BTreeMap;
@@ -64,8 +64,9 @@ impl<'a, P: Peers> Sweeping<'a, P> {
         Wanted { columns: &[], marks: &[], words: &[], repeats: true }.warm(lists);
 
         let mut sources = Vec::with_capacity(readers.iter().map(|reader| reader.postings.len()).sum());
-        let (mut untold, mut room) =
-            (BTreeMap::<u32, Vec<Seq>>::new(), ROUNDS_OF_UNTOLD * sweep.pass.limits.round_candidates as usize);
+        let mut untold = BTreeMap::<u32, Vec<Seq>>::new();
+        let postings: usize = readers.iter().map(|reader| reader.len()).sum();
+        let mut room = UNTOLD_PER_POSTING * (postings + sweep.pass.limits.round_candidates as usize);
         for (place, (driver, reader)) in sweep.drivers.iter().zip(readers).enumerate() {
             let shared = driver.shared.as_deref().map(|shared| self.unpack(shared, account)).transpose()?;
             for &(part, postings, term) in &reader.postings {
