@@ -65,8 +65,10 @@ shortcuts! {
     Ranges,
     /// A list is counted by an earlier tally. Nothing but a posting itself may decide what it counts for: see `tallies::key`.
     Tally,
-    /// Facets are counted by the codes beside the postings. Each aggregation must offer a facet for that.
+    /// Facets are counted by the codes beside the postings. An aggregation must offer a facet for that.
     FacetsByCodes,
+    /// Beside those, others are given the matches as candidates. The list then gets no tally.
+    SomeFacetsByRows,
     /// Postings are skipped by a bound of their scores. The best must come first, and the weights must be known.
     PrunedByScore,
     /// Postings are skipped by their numbers. That field must be the first key of the order.

@@ -24,6 +24,8 @@ const MAX_CODED_KEYWORDS: usize = 3;
 /// From format 4 on, so many columns of small numbers do not count among those, lest the lengths of a mapping's first few
 /// texts leave no room for its prices.
 const MAX_SPARE_SMALL_NUMBERS: usize = 4;
+/// Likewise for keywords with so few values that a code takes one byte, as most facets have.
+const MAX_SPARE_SMALL_KEYWORDS: usize = 6;
 /// Enough to place each of 255 quantiles within a fraction of its width.
 const SAMPLED_VALUES: usize = 4096;
 /// Training takes several times as long as compressing, so a sample is this share of the blobs, within these bounds.
@@ -135,12 +137,14 @@ fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
     let mut small_left = if format >= Format::V4 { MAX_SPARE_SMALL_NUMBERS } else { 0 };
+    let mut small_keywords_left = if format >= Format::V4 { MAX_SPARE_SMALL_KEYWORDS } else { 0 };
     for column in columns.iter_mut().filter(|column| column.layout.list().is_none()) {
         let Layout { key, bounds, bounded, divisor, .. } = column.layout;
         let is_small = bounds.max.abs_diff(bounds.min) < u8::MAX.into();
         let left = match key {
             ColumnKey::Numbers(_) if bounded && is_small && small_left > 0 => &mut small_left,
             ColumnKey::Numbers(_) if bounded => &mut numbers_left,
+            ColumnKey::Keywords(_) if is_small && small_keywords_left > 0 => &mut small_keywords_left,
             ColumnKey::Keywords(_) => &mut keywords_left,
             _ => continue,
         };

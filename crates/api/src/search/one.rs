@@ -16,10 +16,10 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::sort;
 use epochal_gateway::Reader;
-use epochal_model::{Bool, Query, Search};
+use epochal_model::{Bool, Found, Query, Search};
 use epochal_suggest::{Corpus, Suggestions};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join};
 
 /// An ordinary search takes just a [`Plan`] and a [`Page`], and the rest is for its options. It may be run more than once for
 /// a request, so it must have no effect but its result.
@@ -68,19 +68,21 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
         return Err(Failure::illegal("[rescore] cannot be used with [sort], [collapse] or a scroll").in_search_phase());
     }
     let page = Page::new(&searcher, body, &search.query, for_hits, &rescorers, for_plan)?;
-    let mut found = match &mut collapse {
-        None => page.find().await?,
-        Some(collapse) => {
-            let search = async {
-                collapse.search(&Narrower::new(&searcher, &index, body, &for_hits.query, outer())?, for_hits).await
-            };
-            Box::pin(search).await?
-        }
+    let hits = async {
+        let Some(collapse) = &mut collapse else { return page.find().await };
+        let search = async {
+            collapse.search(&Narrower::new(&searcher, &index, body, &for_hits.query, outer())?, for_hits).await
+        };
+        Box::pin(search).await
     };
-    if is_searched_twice {
+    let mut found = if is_searched_twice {
         let counts = Search { query: query.clone(), size: 0, count_up_to: 0, ..search.clone() };
-        found.aggregations = searcher.search(&counts).await?.aggregations;
-    }
+        let counted = async { Ok(searcher.search(&counts).await?) };
+        let (found, counted) = Box::pin(try_join(hits, counted)).await?;
+        Found { aggregations: counted.aggregations, ..found }
+    } else {
+        hits.await?
+    };
     let results = std::mem::take(&mut found.aggregations);
     if aggregations.need_more_searches() {
         let finish = async {

@@ -1,16 +1,21 @@
-//! Counts one list's matches by their codes, for all of a pass's aggregations, without making candidates of them.
+//! Counts one list's matches by their codes, without making candidates of them.
 //!
 //! That serves facets of keywords and of a few ranges, alone or under filters on columns. All their counts are in one array,
-//! which can be kept as a [tally](crate::group::tallies).
+//! which can be kept as a [tally](crate::group::tallies). Each other aggregation is left to the rows by itself.
 
+use crate::condition::Condition;
 use crate::group::prefilter::Prefilter;
 use crate::group::window::DriverList;
+use crate::step::Counted;
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
 use epochal_store::{Bounds, Keywords, Masks, Numbers, Part, Sieve};
 use std::ops::RangeInclusive;
 
 /// More ranges than this are cheaper to count by the rows.
 const MAX_RANGES_BY_CODES: usize = 16;
+
+/// No account is charged for their values.
+const MAX_COLUMNS_READ_AHEAD: usize = 16;
 
 /// What one aggregation counts in one part.
 pub enum Facet<'a> {
@@ -30,11 +35,22 @@ pub struct Branch<'a> {
     pub facets: Vec<Facet<'a>>,
 }
 
+/// Some aggregations that a list's codes cannot count, and that are given the same of its matches as candidates.
+pub struct ByRows<'a> {
+    /// Among the pass's, ascending.
+    pub aggregations: Vec<usize>,
+    /// Set if they are all trees under one filter, which the codes decide.
+    pub filter: Option<(&'a Condition, Prefilter<'a>)>,
+    /// Those that they read, if they are several.
+    pub columns: Vec<ColumnId>,
+}
+
 /// What has been counted in one of the driver's lists.
 pub struct ListCounts<'a> {
     pub source: usize,
     pub part: Part<'a>,
     pub branches: Vec<Branch<'a>>,
+    pub by_rows: Vec<ByRows<'a>>,
     pub matches: u32,
     /// Those of each facet in turn.
     pub counts: Vec<u32>,
@@ -59,6 +75,24 @@ impl<'a> Facet<'a> {
             Facet::Keywords(keywords) => keywords.distinct() + 1,
             Facet::Ranges(_, ranges) => ranges.len(),
         }
+    }
+}
+
+impl<'a> ByRows<'a> {
+    pub const NONE: ByRows<'a> = ByRows { aggregations: Vec::new(), filter: None, columns: Vec::new() };
+
+    /// Takes all of the pass's aggregations. A tree that has yet to be filtered reads its columns for fewer matches.
+    pub fn choose_columns(&mut self, counted: &[Counted]) {
+        for counted in self.aggregations.iter().map(|&place| &counted[place]) {
+            match &counted.tree.0 {
+                Some(tree) if tree.filter().is_some() && self.filter.is_none() => {}
+                Some(tree) => self.columns.extend(tree.columns()),
+                None => self.columns.push(counted.column),
+            }
+        }
+        self.columns.sort_unstable();
+        self.columns.dedup();
+        self.columns.truncate(MAX_COLUMNS_READ_AHEAD);
     }
 }
 

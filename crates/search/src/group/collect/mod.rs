@@ -13,25 +13,23 @@ pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
 use super::candidates::{Candidates, places_where};
+use super::prefilter::Prefilter;
 use super::window::DriverList;
 use super::{columns, evaluate};
 use crate::condition::{Condition, Truth};
 use crate::shortcut::Shortcut;
-use crate::step::{Pass, PassResults};
+use crate::step::{Counted, Pass, PassResults};
 use aggregate::Aggregator;
-use epochal_model::ColumnId;
 use epochal_store::{Masks, Snapshot, Tally};
-use in_place::{Branch, ListCounts};
+use in_place::{Branch, ByRows, ListCounts};
 use meter::Meter;
 use total::TotalCount;
 use tree::TreeCounter;
 
-/// No account is charged for their values.
-const MAX_COLUMNS_READ_AHEAD: usize = 16;
-/// Nor for the matches that have passed a filter.
+/// No account is charged for the matches that have passed a filter.
 const MAX_SHARED_FILTERS: usize = 4;
 
-/// A list is counted in place once there is a match for so many of the counts that this takes.
+/// An aggregation is counted in place if there is a match for so many of the counts that this takes.
 const COUNTS_PER_MATCH: usize = 64;
 /// And only with so many counts, and so many walks through each window.
 const MAX_COUNTS: usize = 512 << 10;
@@ -49,10 +47,11 @@ pub trait Collector<'a> {
 pub struct Counters<'a> {
     pub total: TotalCount<'a>,
     aggregators: Vec<Aggregator<'a>>,
-    /// Each after the place of its aggregation, whose aggregator counts nothing.
-    trees: Vec<(usize, TreeCounter<'a>)>,
-    /// The first that they all read, if they are several.
-    columns: Vec<ColumnId>,
+    /// For each aggregation that is a tree. Its aggregator counts nothing.
+    trees: Vec<Option<TreeCounter<'a>>>,
+    counted: &'a [Counted],
+    /// All of them, for the matches that come as candidates.
+    all: ByRows<'a>,
     /// What those have yet to be told of the list that was last counted in place.
     in_place: Option<ListCounts<'a>>,
     snapshot: &'a Snapshot,
@@ -62,22 +61,16 @@ pub struct Counters<'a> {
 impl<'a> Counters<'a> {
     /// `has_duplicates` says that the driver may give a version more than once.
     pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool, memory: &'a Memory) -> Counters<'a> {
-        let trees = pass.goal.aggregations.iter().enumerate().filter_map(|(at, it)| Some((at, it.tree.0.as_ref()?)));
-        let mut columns = Vec::new();
-        if pass.goal.aggregations.len() > 1 || trees.clone().next().is_some() {
-            columns.extend(pass.goal.aggregations.iter().map(|counted| counted.column));
-            columns
-                .extend(trees.clone().filter(|(_, tree)| tree.filter().is_none()).flat_map(|(_, tree)| tree.columns()));
-            columns.sort_unstable();
-            columns.dedup();
-            columns.truncate(MAX_COLUMNS_READ_AHEAD);
-        }
+        let counted = &pass.goal.aggregations[..];
+        let mut all = ByRows { aggregations: (0..counted.len()).collect(), ..ByRows::NONE };
+        all.choose_columns(counted);
         Counters {
-            columns,
+            counted,
+            all,
             in_place: None,
             snapshot,
             meter: memory.meter(),
-            trees: trees.map(|(place, tree)| (place, TreeCounter::new(tree, pass, memory))).collect(),
+            trees: counted.iter().map(|it| Some(TreeCounter::new(it.tree.0.as_ref()?, pass, memory))).collect(),
             total: TotalCount::new(pass, has_duplicates, memory),
             aggregators: pass
                 .goal
@@ -93,52 +86,81 @@ impl<'a> Counters<'a> {
         self.total.drop_duplicates(matches);
         if !matches.is_empty() && !self.total.is_known {
             self.total.collect(matches);
-            columns::read_ahead(matches, &self.columns);
-            self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
-            self.collect_in_trees(matches);
-            matches.read_ahead = Vec::new();
+            let all = std::mem::replace(&mut self.all, ByRows::NONE);
+            self.aggregate(&all, matches);
+            self.all = all;
         }
     }
 
-    /// Facets that are counted under each other's choices have few filters between them, and few matches pass those.
-    fn collect_in_trees(&mut self, matches: &Candidates<'a>) {
+    fn aggregate(&mut self, ByRows { aggregations, filter, columns }: &ByRows<'a>, matches: &mut Candidates<'a>) {
+        columns::read_ahead(matches, columns);
+        // Facets that are counted under each other's choices have few filters between them, and few matches pass those.
         let mut filtered: Vec<(&Condition, Candidates<'a>)> = Vec::new();
-        for (_, tree) in &mut self.trees {
-            let Some(filter) = tree.filter() else {
+        for &aggregation in aggregations {
+            let Some(tree) = &mut self.trees[aggregation] else {
+                self.aggregators[aggregation].collect(matches);
+                continue;
+            };
+            let Some(own) = tree.filter().filter(|_| filter.is_none()) else {
                 tree.collect(matches);
                 continue;
             };
-            let place = filtered.iter().position(|(other, _)| *other == filter).unwrap_or_else(|| {
-                let passes = evaluate::all([filter], matches).map(|it| it == Truth::Yes).into_vec(matches.len());
+            let place = filtered.iter().position(|(other, _)| *other == own).unwrap_or_else(|| {
+                let passes = evaluate::all([own], matches).map(|it| it == Truth::Yes).into_vec(matches.len());
                 filtered.truncate(MAX_SHARED_FILTERS - 1);
-                filtered.push((filter, matches.pick(&places_where(&passes, true))));
+                filtered.push((own, matches.pick(&places_where(&passes, true))));
                 filtered.len() - 1
             });
             Some(&filtered[place].1).filter(|it| !it.is_empty()).into_iter().for_each(|it| tree.collect(it));
         }
+        matches.read_ahead = Vec::new();
     }
 
     /// Counts a list's matches without making candidates of them, and tells how many facets that took. `None` if it cannot.
+    /// Any aggregations that are [left to the rows](Self::left_to_rows) have yet to be given them.
     pub fn count_in_place(&mut self, list: &DriverList<'a>, matches: &Masks) -> Option<usize> {
         let len = matches.len();
-        if self.counts_of(list.source).is_none() {
-            self.enter(list, COUNTS_PER_MATCH.saturating_mul(len))?;
+        if self.in_place.as_ref().is_none_or(|it| it.source != list.source) {
+            // Its other windows are taken to have as many.
+            let in_all = len.saturating_mul(list.sieve.postings.blocks()) / matches.span().len().max(1);
+            self.enter(list, COUNTS_PER_MATCH.saturating_mul(in_all))?;
         }
         self.total.add(len as u64);
         let counts = self.in_place.as_mut()?;
         Shortcut::FacetsByCodes.note_if(|| !counts.branches.is_empty());
+        Shortcut::SomeFacetsByRows.note_if(|| !counts.branches.is_empty() && !counts.by_rows.is_empty());
         counts.add(list, matches);
         Some(counts.branches.iter().map(|branch| branch.facets.len()).sum())
     }
 
-    /// The matches and the counts of a list, as far as it has been counted in place since any other was.
+    /// Those of the matches that were just counted in place which one share of the other aggregations wants. `None` if
+    /// there are not so many shares.
+    pub fn left_to_rows(&self, share: usize, list: &DriverList<'a>, matches: &Masks) -> Option<Masks> {
+        Some(match &self.in_place.as_ref()?.by_rows.get(share)?.filter {
+            Some((_, filter)) => filter.passing(list, matches.clone()),
+            None => matches.clone(),
+        })
+    }
+
+    /// Takes some of those.
+    pub fn collect_by_rows(&mut self, share: usize, matches: &mut Candidates<'a>) {
+        let counts = self.in_place.take().expect("a list is being counted in place");
+        self.aggregate(&counts.by_rows[share], matches);
+        self.in_place = Some(counts);
+    }
+
+    /// The matches and the counts of a list, as far as it has been counted in place since any other was, unless some
+    /// aggregation is left to the rows.
     pub fn counts_of(&self, source: usize) -> Option<(u32, &[u32])> {
-        self.in_place.as_ref().filter(|it| it.source == source).map(|it| (it.matches, &it.counts[..]))
+        let counts = self.in_place.as_ref().filter(|it| it.source == source && it.by_rows.is_empty());
+        counts.map(|it| (it.matches, &it.counts[..]))
     }
 
     /// Counts a whole list by its tally, less the matches that have died since.
     pub fn count_by_tally(&mut self, list: &DriverList<'a>, tally: &Tally, died: &Masks) -> Option<()> {
-        let own = self.enter(list, tally.counts.len()).filter(|own| own.counts.len() == tally.counts.len())?;
+        let own = self
+            .enter(list, tally.counts.len())
+            .filter(|own| own.counts.len() == tally.counts.len() && own.by_rows.is_empty())?;
         own.add(list, died);
         let less = |then: u32, died: u32| then.checked_sub(died).expect("those who have died were counted");
         own.counts.iter_mut().zip(&tally.counts).for_each(|(count, &then)| *count = less(then, *count));
@@ -148,18 +170,31 @@ impl<'a> Counters<'a> {
         Some(())
     }
 
-    /// Begins to count a list in place, if that takes no more than so many counts.
+    /// Begins to count a list in place, with the aggregations that fit into so many counts.
     fn enter(&mut self, DriverList { source, sieve, .. }: &DriverList<'a>, most: usize) -> Option<&mut ListCounts<'a>> {
         (!self.total.needs_seqs()).then_some(())?;
-        let (mut branches, mut trees) = (Vec::new(), self.trees.iter().peekable());
-        for (aggregation, aggregator) in self.aggregators.iter().enumerate() {
-            match trees.next_if(|(place, _)| *place == aggregation) {
-                Some((_, tree)) => branches.extend(tree.branches(aggregation, sieve)?),
-                None => branches.push(Branch { aggregation, filter: None, facets: vec![aggregator.facet(sieve)?] }),
+        let (mut branches, mut by_rows, mut len) = (Vec::new(), Vec::<ByRows>::new(), 0);
+        for (aggregation, (aggregator, tree)) in self.aggregators.iter().zip(&self.trees).enumerate() {
+            let own = match tree {
+                Some(tree) => tree.branches(aggregation, sieve),
+                None => aggregator.facet(sieve).map(|it| vec![Branch { aggregation, filter: None, facets: vec![it] }]),
+            };
+            let width = own.iter().flatten().map(Branch::width).sum::<usize>();
+            let fits = |own: &Vec<_>| len + width <= most.min(MAX_COUNTS) && branches.len() + own.len() <= MAX_BRANCHES;
+            if let Some(own) = own.filter(fits) {
+                branches.extend(own);
+                len += width;
+                continue;
             }
-            (branches.len() <= MAX_BRANCHES).then_some(())?;
+            let filter = tree.as_ref().and_then(TreeCounter::filter).filter(|_| by_rows.len() < MAX_BRANCHES);
+            let filter = filter.and_then(|condition| Some((condition, Prefilter::of_columns(condition, sieve)?)));
+            let condition = |filter: &Option<(&'a Condition, _)>| filter.as_ref().map(|it| it.0);
+            match by_rows.iter_mut().find(|share| condition(&share.filter) == condition(&filter)) {
+                Some(share) => share.aggregations.push(aggregation),
+                None => by_rows.push(ByRows { aggregations: vec![aggregation], filter, columns: Vec::new() }),
+            }
         }
-        let len = Some(branches.iter().map(Branch::width).sum()).filter(|&len| len <= most.min(MAX_COUNTS))?;
+        by_rows.iter_mut().for_each(|share| share.choose_columns(self.counted));
         self.leave();
         if len > 0 {
             self.meter.set(len * size_of::<u32>());
@@ -168,6 +203,7 @@ impl<'a> Counters<'a> {
             source: *source,
             part: sieve.part,
             branches,
+            by_rows,
             matches: 0,
             counts: vec![0; len],
         }))
@@ -178,8 +214,8 @@ impl<'a> Counters<'a> {
         let mut rest = &counts[..];
         for branch in &branches {
             let counts = rest.split_off(..branch.width()).expect("each branch has its counts");
-            match self.trees.iter_mut().find(|(place, _)| *place == branch.aggregation) {
-                Some((_, tree)) => tree.add_counts(self.snapshot, part, branch, counts),
+            match &mut self.trees[branch.aggregation] {
+                Some(tree) => tree.add_counts(self.snapshot, part, branch, counts),
                 None => self.aggregators[branch.aggregation].add_counts(part, &branch.facets[0], counts),
             }
         }
@@ -195,6 +231,8 @@ impl<'a> Counters<'a> {
         self.leave();
         self.total.finish(results);
         self.aggregators.into_iter().for_each(|aggregator| aggregator.finish(results));
-        self.trees.into_iter().for_each(|(place, tree)| results.buckets[place].tally.0 = Some(tree.finish().into()));
+        for (buckets, tree) in results.buckets.iter_mut().zip(self.trees) {
+            buckets.tally.0 = tree.map(|tree| tree.finish().into());
+        }
     }
 }
