@@ -57,6 +57,14 @@ shortcuts! {
     Declined,
     /// Only the best candidates of a phrase or a prefix are read. Its bound may cost no document its match or its place.
     TwoPhases,
+    /// The candidates that have been read are hits as they are. The one check must be a range, and every match must pass it.
+    UnscoredReads,
+    /// The gateway ranks the newest postings of some ranges. The search must pass `ranges_alone::applies`.
+    RangesAlone,
+    /// Each group gives its newest versions with a word in a lone range. The same must hold.
+    NewestOfARange,
+    /// The passes are told the versions that a range stands for. Every group must have given all of its own.
+    GatheredRanges,
     /// A group lists the terms of a pattern for itself. The field must be indexed, and not be of nested objects.
     Surveyed,
     /// A pass takes its count from the dictionary. See `count_from_statistics`.

@@ -175,6 +175,33 @@ impl Condition {
         among.map(|seqs| &seqs[..]).min_by_key(|seqs| seqs.len())
     }
 
+    /// The same, but if each of its alternatives is among some versions, it has [those together](Self::possible_seqs) as a clause.
+    pub fn with_its_seqs(self) -> Condition {
+        let Some(sets) = self.sets_of_seqs().filter(|sets| !sets.is_empty() && self.possible_seqs().is_none()) else {
+            return self;
+        };
+        let mut seqs = sets.concat();
+        seqs.sort();
+        seqs.dedup();
+        Condition::all([Condition::among(seqs.into()), self])
+    }
+
+    /// Sets of versions that between them hold every match.
+    fn sets_of_seqs(&self) -> Option<Vec<&[Seq]>> {
+        match self {
+            Condition::Among(seqs) => Some(vec![seqs]),
+            Condition::All(clauses) => clauses
+                .iter()
+                .filter_map(Self::sets_of_seqs)
+                .min_by_key(|sets| sets.iter().map(|it| it.len()).sum::<usize>()),
+            Condition::AtLeast(1.., clauses) => clauses.iter().try_fold(Vec::new(), |mut all, clause| {
+                all.extend(clause.sets_of_seqs()?);
+                Some(all)
+            }),
+            _ => None,
+        }
+    }
+
     /// The list that holds just the documents that meet this condition, if there is one.
     pub fn as_list(&self) -> Option<ListId> {
         match self {

@@ -13,7 +13,7 @@ use crate::tree::Tree;
 use epochal_compat::Since;
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
-    Schema, ScriptedValues, Seq, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
+    Schema, ScriptedValues, Seq, Slot, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -61,7 +61,7 @@ impl Step {
 
     /// Whether it walks a dictionary, which a gateway asks of all groups alike.
     pub fn is_for_every_group(&self) -> bool {
-        matches!(self.0, Request::Expand(_) | Request::Survey(_))
+        matches!(self.0, Request::Expand(_) | Request::Survey(_) | Request::Gather(_) | Request::Newest(_))
             || matches!(&self.0, Request::Spell(it) if !it.typos.is_empty())
     }
 
@@ -138,6 +138,50 @@ pub enum Request {
     Spell(Box<Spell>),
     /// Likewise. It is answered as a pass is, and declined if its postings tell too little of its words.
     Sweep(Box<Sweep>),
+    /// The live postings of each of some ranges. From cluster version 10.
+    Gather(Vec<Gathering>),
+    /// Likewise.
+    Newest(Box<NewestWanted>),
+}
+
+/// Asks for the page of a search that is just one range of words.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewestWanted {
+    /// It may take [`Expansion::looks`] in all parts together.
+    pub pattern: Expansion,
+    pub depth: u32,
+    /// Otherwise the highest seqs come first.
+    pub goes_by_seq_no: bool,
+}
+
+/// A live version, with all that it takes to make a hit of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Version {
+    pub seq: Seq,
+    pub seq_no: Seq,
+    pub slot: Slot,
+}
+
+/// Asks for the newest versions that have a word in a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gathering {
+    /// It may take [`Expansion::looks`] in all parts together.
+    pub pattern: Expansion,
+    pub below: Seq,
+    /// About how many postings to give at most.
+    pub max: u32,
+    /// Otherwise a group that has more gives none.
+    pub takes_newest: bool,
+}
+
+/// The answer to that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gathered {
+    pub seqs: PackedSeqs,
+    /// From here on the group has no others.
+    pub start: Seq,
+    /// How many postings those took, dead or alive. If it gives none, about how many it has.
+    pub postings: u64,
 }
 
 /// Asks where some words are in a text, in those of some versions whose postings of them the group has.
@@ -199,6 +243,7 @@ impl Request {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
             Request::Expand(_) | Request::HasPositions(_) | Request::Survey(_) => Box::new([].into_iter()),
+            Request::Gather(_) | Request::Newest(_) => Box::new([].into_iter()),
             Request::ScoreAll { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Occurrences { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Positions(wanted) => Box::new(wanted.terms.iter()),
@@ -258,6 +303,10 @@ pub enum Reply {
     /// For each term, a part of its count, and where to go on unless that was the last.
     Occurrences(Vec<(u64, Option<Seq>)>),
     Spelt(Box<Spelt>),
+    /// For each range. `None` if the looks ran out.
+    Gathered(Vec<Option<Gathered>>),
+    /// Among these are the group's newest. `None` if the looks ran out.
+    Newest(Option<Vec<Version>>),
 }
 
 impl Reply {
@@ -274,6 +323,10 @@ impl Reply {
             }
             Reply::Spelt(spelt) => spelt.bytes(),
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
+            Reply::Newest(versions) => versions.as_deref().map_or(0, size_of_val),
+            Reply::Gathered(all) => {
+                all.iter().flatten().map(|it| it.seqs.unpacked_bytes()).fold(0, usize::saturating_add)
+            }
             Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } | Reply::Occurrences(_) => 0,
             Reply::HasPositions { .. } | Reply::Positions(_) | Reply::Surveyed { .. } | Reply::Scored(_) => 0,
         }

@@ -113,7 +113,9 @@ impl Check {
             account.charge(2 * size_of_val(&page[..]))?;
             candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
             if is_last && candidates.len() <= max {
-                return Ok(Some(self.of_hits(searcher, &candidates, searcher.groups.account()).await?));
+                let mut passing =
+                    read(searcher, std::slice::from_ref(self), &candidates, searcher.groups.account()).await?;
+                return Ok(Some(self.passed_by(passing.remove(0))));
             }
             search.size = CANDIDATES_IN_A_PAGE;
         }
@@ -135,64 +137,94 @@ impl Check {
         ))
     }
 
-    /// A query for those of some hits that pass, with their scores. It is charged to the account.
-    pub(super) async fn of_hits(
-        &self,
-        searcher: &Searcher<'_, impl Groups>,
-        hits: &[Hit],
-        account: &Account,
-    ) -> Result<Query, Error> {
-        let reads = hits.chunks(DOCUMENTS_AT_ONCE).filter(|_| !matches!(self.test, Test::Never));
-        let reads: Vec<_> = reads.map(|hits| self.read(searcher, hits, account)).collect();
-        let mut scores: Vec<(Seq, f32)> = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
-        scores.sort_by_key(|&(seq, _)| seq);
+    pub fn is_of_a_range(&self) -> bool {
+        matches!(self.test, Test::Range(..))
+    }
+
+    /// A query for the versions that have passed, with their scores.
+    pub fn passed_by(&self, mut scores: Vec<(Seq, f32)>) -> Query {
+        scores.sort_unstable_by_key(|&(seq, _)| seq);
         // The candidates give it a list to drive by.
         let filter = vec![self.candidates.clone()];
-        Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter, ..Bool::default() }))
+        Query::Bool(Bool { must: vec![Query::Versions(scores)], filter, ..Bool::default() })
     }
 
-    async fn read(
+    /// A document's score, if it passes.
+    async fn score(
         &self,
-        searcher: &Searcher<'_, impl Groups>,
-        hits: &[Hit],
-        for_matches: &Account,
-    ) -> Result<Vec<(Seq, f32)>, Error> {
-        let Searcher { groups, index, .. } = *searcher;
-        let schema = &index.schema;
-        let field = schema.field(self.field);
-        let analyzer = Analyzer::of_documents(schema, field);
-        let sources = groups.sources(hits, &schema.paths_into(field)).await?;
-        let account = groups.account().part();
-        let sizes = || sources.iter().map(|(_, source)| source.len());
-        account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
+        texts: &Texts<'_>,
+        account: &Account,
+        yielder: &mut Yielder<'_, impl Groups>,
+    ) -> Result<Option<f32>, Error> {
+        yielder.spend(COMPARISONS_FOR_A_BYTE * texts.source.len()).await?;
+        match &self.test {
+            Test::Never => Ok(None),
+            Test::Phrase(phrase) => phrase.score(texts, account, yielder).await,
+            Test::Range(from, to) => {
+                let range = (from.as_ref().map(String::as_str), to.as_ref().map(String::as_str));
+                let mut has_word = false;
+                let mut tokens: usize = 0;
+                texts.each(|text| {
+                    texts.each_word(text, |word, _| {
+                        has_word |= RangeBounds::<str>::contains(&range, word);
+                        tokens += 1;
+                    })
+                })?;
+                yielder.spend(2 * COMPARISONS_FOR_A_BYTE * tokens.saturating_sub(texts.source.len() / 2)).await?;
+                Ok(has_word.then_some(1.0))
+            }
+        }
+    }
+}
 
+/// For each check, those of some hits that pass, with their scores. They are charged to the account. Each document is
+/// fetched once for all.
+pub(super) async fn read(
+    searcher: &Searcher<'_, impl Groups>,
+    checks: &[Check],
+    hits: &[Hit],
+    account: &Account,
+) -> Result<Vec<Vec<(Seq, f32)>>, Error> {
+    let schema = &searcher.index.schema;
+    let possible = checks.iter().filter(|check| !matches!(check.test, Test::Never));
+    let mut paths = Vec::from_iter(possible.flat_map(|check| schema.paths_into(schema.field(check.field))));
+    paths.sort_unstable();
+    paths.dedup();
+    let reads = hits.chunks(DOCUMENTS_AT_ONCE).filter(|_| !paths.is_empty());
+    let reads: Vec<_> = reads.map(|hits| read_some(searcher, checks, &paths, hits, account)).collect();
+    let (mut reads, mut passing) = (stream::iter(reads).buffered(READS_AT_ONCE), vec![Vec::new(); checks.len()]);
+    while let Some(some) = reads.try_next().await? {
+        passing.iter_mut().zip(some).for_each(|(all, more)| all.extend(more));
+    }
+    Ok(passing)
+}
+
+async fn read_some(
+    searcher: &Searcher<'_, impl Groups>,
+    checks: &[Check],
+    paths: &[String],
+    hits: &[Hit],
+    for_matches: &Account,
+) -> Result<Vec<Vec<(Seq, f32)>>, Error> {
+    let (groups, schema) = (searcher.groups, &searcher.index.schema);
+    let sources = groups.sources(hits, paths).await?;
+    let account = groups.account().part();
+    let sizes = || sources.iter().map(|(_, source)| source.len());
+    account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
+
+    let mut passing = Vec::with_capacity(checks.len());
+    let mut yielder = Yielder { groups, comparisons: 0 };
+    for check in checks {
+        let analyzer = Analyzer::of_documents(schema, schema.field(check.field));
         let mut scores = Vec::new();
-        let mut yielder = Yielder { groups, comparisons: 0 };
         for (hit, (written, source)) in hits.iter().zip(&sources) {
-            yielder.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
-            let texts = Texts { schema, field: self.field, analyzer, source, written: *written };
-            let score = match &self.test {
-                Test::Never => None,
-                Test::Phrase(phrase) => phrase.score(&texts, &account, &mut yielder).await?,
-                Test::Range(from, to) => {
-                    let range = (from.as_ref().map(String::as_str), to.as_ref().map(String::as_str));
-                    let mut has_word = false;
-                    let mut tokens: usize = 0;
-                    texts.each(|text| {
-                        analyzer.tokens(text, |token| {
-                            has_word |= RangeBounds::<str>::contains(&range, token.word);
-                            tokens += 1;
-                        })
-                    })?;
-                    yielder.spend(2 * COMPARISONS_FOR_A_BYTE * tokens.saturating_sub(source.len() / 2)).await?;
-                    has_word.then_some(1.0)
-                }
-            };
-            scores.extend(score.map(|score| (hit.seq, score)));
+            let texts = Texts { schema, field: check.field, analyzer, source, written: *written };
+            scores.extend(check.score(&texts, &account, &mut yielder).await?.map(|score| (hit.seq, score)));
         }
         for_matches.charge(MEMORY_FOR_A_MATCH * scores.len())?;
-        Ok(scores)
+        passing.push(scores);
     }
+    Ok(passing)
 }
 
 impl<G: Groups> Searcher<'_, G> {
@@ -217,7 +249,7 @@ pub fn stretches_of(loose: &LoosePhrase) -> Vec<Stretch> {
 pub struct Texts<'a> {
     schema: &'a Schema,
     field: FieldId,
-    pub analyzer: Analyzer<'a>,
+    analyzer: Analyzer<'a>,
     pub source: &'a [u8],
     written: Epoch,
 }
@@ -227,6 +259,15 @@ impl Texts<'_> {
     pub fn each(&self, each: impl FnMut(&str)) -> Result<(), Error> {
         let extent = self.schema.extent_at(self.written).unwrap_or(self.schema.extent());
         texts(self.schema, extent, self.source, self.field, each)
+    }
+
+    /// Visits the words of one, each with its position.
+    pub fn each_word(&self, text: &str, mut each: impl FnMut(&str, usize)) {
+        if !self.analyzer.is_standard() {
+            return self.analyzer.tokens(text, |token| each(token.word, token.position as usize));
+        }
+        let mut positions = 0..;
+        epochal_source::words(text, |word| each(word, positions.next().expect("they have no end")));
     }
 }
 

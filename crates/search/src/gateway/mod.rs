@@ -7,6 +7,8 @@ mod estimates;
 mod execute;
 mod expand;
 mod fuzzy;
+mod gathered;
+mod known_weights;
 mod nested;
 mod patterns;
 mod phrase;
@@ -16,6 +18,7 @@ mod positions;
 mod prefixes;
 mod presumed;
 mod profile;
+mod ranges_alone;
 mod rare;
 mod rewrite;
 mod scripts;
@@ -27,6 +30,7 @@ mod sweep;
 mod texts;
 mod two_phase;
 mod vectors;
+mod wide_ranges;
 mod word_lists;
 
 pub use estimates::Estimates;
@@ -46,6 +50,7 @@ use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use epochal_model::{ErrorKind, FieldId, Target};
 use execute::Outcome;
+use known_weights::KnownWeights;
 use rewrite::Setting;
 use std::{ops::Range, sync::Arc};
 
@@ -219,11 +224,12 @@ struct Searcher<'a, G> {
     estimates: &'a Estimates,
     index: &'a Index,
     learnt: parking_lot::Mutex<word_lists::Learnt>,
+    known_weights: KnownWeights,
 }
 
 impl<'a, G: Groups> Searcher<'a, G> {
     fn new(groups: &'a G, estimates: &'a Estimates, index: &'a Index) -> Self {
-        Searcher { groups, estimates, index, learnt: Default::default() }
+        Searcher { groups, estimates, index, learnt: Default::default(), known_weights: KnownWeights::default() }
     }
 
     /// Answers a search that needs no rewriting, among some versions.

@@ -6,7 +6,6 @@
 
 use super::compile::field;
 use super::expand::{TermRange, word_of};
-use super::rewrite::Setting;
 use super::{Groups, Searcher};
 use crate::shortcut::Shortcut;
 use crate::step::{Reply, Request, unexpected};
@@ -18,26 +17,18 @@ use std::collections::BTreeSet;
 const STEPS_PER_NAMED_TERM: u32 = 32;
 /// It is too wide if all the groups together would have to look at so many steps' worth of terms. A look takes about 50 ns.
 const MAX_STEPS: u32 = 1024;
-/// So many, if a column or reading documents can decide it too,
-const STEPS_BESIDE_ANOTHER_WAY: u32 = 256;
-/// and so many, if few documents may have to be read.
-const STEPS_BESIDE_A_SMALL_PAGE: u32 = 32;
+/// So many, if a column or reading documents can decide it too.
+pub const STEPS_BESIDE_ANOTHER_WAY: u32 = 256;
 
 impl<G: Groups> Searcher<'_, G> {
     /// Takes a range or a pattern of an indexed field. `None` if it is too wide, or cannot be surveyed.
-    pub(super) async fn survey(
-        &self,
-        id: FieldId,
-        query: &Query,
-        setting: Setting<'_>,
-    ) -> Result<Option<Query>, Error> {
+    pub(super) async fn survey(&self, id: FieldId, query: &Query) -> Result<Option<Query>, Error> {
         let field = field(self.index, id)?;
         // The records of nested objects need the terms named.
         if !field.indexed || self.is_nested(id) {
             return Ok(None);
         }
         let steps = match query {
-            Query::TermRange(..) if field.kind == FieldKind::Text && setting.tries_reading => STEPS_BESIDE_A_SMALL_PAGE,
             Query::TermRange(..) if field.kind == FieldKind::Text || field.doc_values => STEPS_BESIDE_ANOTHER_WAY,
             _ => MAX_STEPS,
         };

@@ -105,10 +105,10 @@ impl Phrase {
         let mut tokens: usize = 0;
         texts.each(|text| {
             let start = words.first.len();
-            texts.analyzer.tokens(text, |token| {
-                let position = start + token.position as usize;
+            texts.each_word(text, |word, position| {
+                let position = start + position;
                 length += u32::from(position >= words.first.len());
-                words.add(position, self.numbers.get(token.word).copied());
+                words.add(position, self.numbers.get(word).copied());
                 tokens += 1;
             });
             places.push(start..words.first.len());

@@ -211,6 +211,7 @@ impl<'a> Plan<'a> {
                 Condition::all(earlier.iter().filter_map(|&list| self.exclusion(list, driver)).chain([condition]));
         }
 
+        condition = condition.with_its_seqs();
         if let Condition::All(clauses) = &mut condition {
             // Groups test them in order, and the rarest word spares the most of the others.
             let length =

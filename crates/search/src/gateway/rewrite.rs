@@ -7,7 +7,7 @@
 
 use super::check::{Check, MAX_CANDIDATES};
 use super::compile::field;
-use super::expand::{MAX_TERMS, TermRange};
+use super::expand::{MAX_TERMS, TermRange, word_of};
 use super::{Groups, Searcher};
 use epochal_model::{
     Bool, Error, Feature, FieldId, FieldKind, Function, Index, LoosePhrase, Query, Rise, Search, SortBy, SortKey,
@@ -20,8 +20,6 @@ use std::ops::Bound;
 const CLAUSES_AT_ONCE: usize = 6;
 /// A range of a text is checked in documents if its terms would fill more than so many steps.
 const MAX_STEPS_OF_TERMS: usize = 8;
-/// To find so many matches of a prefix that has hundreds of words, it is as a rule quicker to read documents.
-const FEW_MATCHES: u64 = 100;
 /// A lone prefix that stands for all of its words is scored as one word, unless they are more than this. It then scores 1.
 const MAX_SCORED_COMPLETIONS: usize = 256;
 /// Likewise for any other lone prefix, each of whose words is a clause. OpenSearch refuses more.
@@ -116,8 +114,8 @@ pub struct Setting<'a> {
     defers_optional: bool,
     /// Whether that is only the last resort.
     reads_first: bool,
-    /// Whether a range is checked even if its terms could be listed, as long as they are many.
-    pub tries_reading: bool,
+    /// Whether a range of a text that may be deferred is left to [`wide_ranges`](super::wide_ranges), however few its terms.
+    pub leaves_ranges: bool,
 }
 
 impl Setting<'_> {
@@ -129,16 +127,17 @@ impl Setting<'_> {
         // An upper bound of a score says nothing of its place if the lowest come first.
         let defers_optional = scores().all(|key| key.descending);
         let is_scored = scores().next().is_some();
+        let defers = defers_optional && search.aggregations.is_empty();
+        // Bounds cannot tell which documents come before a score, so all of those would be read.
+        let reads_first = is_scored && search.after.is_some();
         Setting {
             context: &[],
             is_scored,
             is_of_objects: false,
-            defers: defers_optional && search.aggregations.is_empty(),
+            defers,
             defers_optional,
-            // Bounds cannot tell which documents come before a score, so all of those would be read.
-            reads_first: is_scored && search.after.is_some(),
-            tries_reading: search.after.is_none()
-                && search.count_up_to.max(search.from.saturating_add(search.size) as u64) <= FEW_MATCHES,
+            reads_first,
+            leaves_ranges: defers && !reads_first,
         }
     }
 
@@ -150,7 +149,7 @@ impl Setting<'_> {
         defers: false,
         defers_optional: true,
         reads_first: false,
-        tries_reading: false,
+        leaves_ranges: false,
     };
 
     /// That of a query inside a nested one. No document is read for it, and the clauses outside say nothing of an object.
@@ -167,6 +166,11 @@ impl Setting<'_> {
 }
 
 impl<G: Groups> Searcher<'_, G> {
+    /// Whether it is a text whose lists alone tell which documents have a word.
+    fn has_words_in_lists(&self, id: FieldId) -> bool {
+        field(self.index, id).is_ok_and(|field| field.kind == FieldKind::Text && field.indexed) && !self.is_nested(id)
+    }
+
     /// What a lone `*` matches. It takes no look at the dictionary, and so has no limit on its words.
     async fn with_any_term(&self, id: FieldId) -> Result<Query, Error> {
         field(self.index, id)?;
@@ -197,7 +201,10 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::TermRange(id, ..) if avoids_dictionary && lacks_a_column(self.index, *id) => {
                     self.check_or_defer(query, setting).await?
                 }
-                Query::TermRange(id, from, to) => match self.survey(*id, query, setting).await? {
+                Query::TermRange(id, ..) if setting.leaves_ranges && setting.defers && self.has_words_in_lists(*id) => {
+                    query.clone()
+                }
+                Query::TermRange(id, from, to) => match self.survey(*id, query).await? {
                     Some(surveyed) => surveyed,
                     None if is_text(self.index, *id) => self.list_range(*id, from, to, setting).await?,
                     None => query.clone(),
@@ -205,7 +212,7 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Wildcard(wildcard) if wildcard.symbols == [Symbol::Any] && wildcard.automaton.is_none() => {
                     self.with_any_term(wildcard.field).await?
                 }
-                Query::Wildcard(wildcard) => match self.survey(wildcard.field, query, setting).await? {
+                Query::Wildcard(wildcard) => match self.survey(wildcard.field, query).await? {
                     Some(surveyed) => surveyed,
                     None => Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?),
                 },
@@ -304,8 +311,7 @@ impl<G: Groups> Searcher<'_, G> {
         let range = TermRange::new(id, from, to);
         let range = if setting.defers { range.or_former() } else { range };
         let in_a_step = self.groups.limits().expanded_terms as usize;
-        let max = if setting.defers && setting.tries_reading { in_a_step / 4 } else { MAX_STEPS_OF_TERMS * in_a_step };
-        match self.words_up_to(&range, max.min(MAX_TERMS)).await? {
+        match self.words_up_to(&range, (MAX_STEPS_OF_TERMS * in_a_step).min(MAX_TERMS)).await? {
             Some(words) => Ok(Query::Terms(id, words)),
             None => self.check_or_defer(&Query::TermRange(id, from.clone(), to.clone()), setting).await,
         }
@@ -369,19 +375,23 @@ impl<G: Groups> Searcher<'_, G> {
         if self.is_nested(field) {
             return self.weigh_in_objects(field, words.collect()).await;
         }
-        let should = words.map(|word| Query::Term(field, word.clone())).collect();
+        let words = Vec::from_iter(words);
+        if let Some(weights) = self.known_weights.of(field, &words) {
+            return Ok(weights);
+        }
+        let should = words.iter().map(|&word| Query::Term(field, word.clone())).collect();
         let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
         let mut query = self.compile(&bare_search(any, SortBy::Score, 1)).await?;
         let lists = query.driving_lists();
         self.measure(&mut query, lists).await?;
-        let mut weights = Vec::new();
+        let (mut weights, mut held) = (Vec::new(), Vec::new());
         query.score.for_each_term(&mut |term| {
-            weights.extend(term.mean_length.map(|mean_length| Weight {
-                rarity: term.weight,
-                mean_length,
-                similarity: term.similarity,
-            }));
+            let Some(mean_length) = term.mean_length else { return };
+            weights.push(Weight { rarity: term.weight, mean_length, similarity: term.similarity });
+            held.push(word_of(&query.list(term.list).terms[0]).unwrap_or_default());
         });
+        let absent = words.iter().map(|word| (word.as_str(), None));
+        self.known_weights.add(field, absent.chain(held.into_iter().zip(weights.iter().copied().map(Some))));
         Ok(weights)
     }
 }

@@ -8,22 +8,23 @@
 //!
 //! If checks decide what matches, the count is of those that match whatever the checks say, and then of the others, by reading,
 //! until it reaches its limit.
-//!
-//! A prefix of some thousands of words can be answered either way. Reading is quicker if it is common among the candidates,
-//! which nothing tells beforehand. So for a small page that is given a *trial*, and the words are listed if it drags on.
 
-use super::check::{CANDIDATES_IN_A_PAGE, Check};
+use super::check::{self, CANDIDATES_IN_A_PAGE, Check};
 use super::rewrite::{Setting, bare_search, is_text};
+use super::wide_ranges::Settled;
 use super::{Groups, Searcher};
-use crate::order::{TopHits, compare_hits, compare_values};
+use crate::order::{TopHits, compare_hits, compare_values, is_led_by_score};
 use crate::shortcut::Shortcut;
-use epochal_model::{Bool, Error, ErrorKind, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, Total};
+use epochal_model::{
+    Account, Bool, Error, ErrorKind, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, Total, Value, number,
+};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 
 /// The most documents that one search may read, which takes some seconds.
 const MAX_READS: usize = 1_000_000;
-/// A trial ends at so many times the first reads, which take about as long as a list of thousands of terms.
-const TRIAL_READS: usize = 9;
+/// The first batch has so many candidates for each hit. Later ones go by the share that has passed, and so much more.
+const FIRST_READS_PER_HIT: usize = 10;
+const SPARE_READS: f64 = 1.3;
 /// Each page of candidates takes a search of the whole index, so they grow quickly.
 const PAGE_GROWTH: usize = 8;
 /// How many checks are prepared at a time.
@@ -40,25 +41,40 @@ pub(super) fn search<'a>(
 async fn rewrite_and_run(searcher: &Searcher<'_, impl Groups>, search: &Search) -> Result<Found, Error> {
     searcher.look_up_typos(&search.query).await?;
     let mut setting = Setting::of(search);
-    loop {
-        let rewritten = Search { query: searcher.rewrite(&search.query, setting).await?, ..search.clone() };
-        match attempt(searcher, &rewritten, setting.tries_reading).await {
-            Ok(found) => return Ok(found),
-            Err(Stop::Failed(error)) => return Err(error),
-            Err(Stop::TooManyReads { was_trial: true }) => setting.tries_reading = false,
-            Err(Stop::TooManyReads { was_trial: false }) => {
-                return Err(ErrorKind::IllegalArgument.because(format!(
-                    "more than {MAX_READS} documents would have to be read for the search's phrases and short \
-                     prefixes; lower [track_total_hits], or add a word or a filter"
-                )));
-            }
+    let mut rewritten = Search { query: searcher.rewrite(&search.query, setting).await?, ..search.clone() };
+    searcher.known_weights.apply(&mut rewritten.query);
+    if std::mem::take(&mut setting.leaves_ranges) {
+        match searcher.settle_ranges(&rewritten).boxed().await? {
+            Some(Settled::Found(found)) => return Ok(found),
+            Some(Settled::Left(query)) => rewritten.query = searcher.rewrite(&query, setting).await?,
+            None => {}
         }
+    }
+    attempt(searcher, &rewritten, None).boxed().await.map_err(|stop| match stop {
+        Stop::Failed(error) => error,
+        Stop::TooManyReads => ErrorKind::IllegalArgument.because(format!(
+            "more than {MAX_READS} documents would have to be read for the search's phrases and short \
+             prefixes; lower [track_total_hits], or add a word or a filter"
+        )),
+    })
+}
+
+/// Answers a search that has been rewritten, unless it seems that over so many documents would have to be read.
+pub(super) async fn trial(
+    searcher: &Searcher<'_, impl Groups>,
+    search: &Search,
+    reads: usize,
+) -> Result<Option<Found>, Error> {
+    match attempt(searcher, search, Some(reads)).boxed().await {
+        Ok(found) => Ok(Some(found)),
+        Err(Stop::TooManyReads) => Ok(None),
+        Err(Stop::Failed(error)) => Err(error),
     }
 }
 
 enum Stop {
     Failed(Error),
-    TooManyReads { was_trial: bool },
+    TooManyReads,
 }
 
 impl From<Error> for Stop {
@@ -68,10 +84,10 @@ impl From<Error> for Stop {
 }
 
 /// Answers a search that has been rewritten.
-async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, tries_reading: bool) -> Result<Found, Stop> {
+async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, trial: Option<usize>) -> Result<Found, Stop> {
     let mut deferred = Vec::new();
     let mut decides_matches = false;
-    replace_checks(searcher.index, &search.query, true, &mut |query, is_decisive| {
+    let without_checks = replace_checks(searcher.index, &search.query, true, &mut |query, is_decisive| {
         deferred.push(query);
         decides_matches |= is_decisive;
         Query::None
@@ -80,13 +96,14 @@ async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, tries_re
         return Ok(searcher.run(search, 0..Seq::MAX).await?);
     }
     Shortcut::TwoPhases.note();
-    let is_trial = tries_reading && deferred.iter().any(|query| matches!(query, Query::TermRange(..)));
     let mut checks = Vec::new();
     for some in deferred.chunks(CHECKS_AT_ONCE) {
         checks.extend(try_join_all(Vec::from_iter(some.iter().map(|query| Check::new(searcher, query)))).await?);
     }
     let approximation = with_checks_as(searcher.index, &search.query, checks.iter().map(|it| it.upper_bound.clone()));
-    let mut phases = Phases { searcher, search, checks, approximation, decides_matches, is_trial, reads: 0 };
+    let needs_a_check = is_empty(&without_checks);
+    let mut phases =
+        Phases { searcher, search, checks, approximation, decides_matches, needs_a_check, trial, reads: 0 };
 
     let (mut found, is_counted) = phases.page().await?;
     if !is_counted {
@@ -103,8 +120,10 @@ struct Phases<'a, G> {
     approximation: Query,
     /// Otherwise the checks only add to scores.
     decides_matches: bool,
-    /// Whether some range may have few enough terms to be listed instead.
-    is_trial: bool,
+    /// Whether every match passes some check.
+    needs_a_check: bool,
+    /// How many documents are worth reading, if there is another way.
+    trial: Option<usize>,
     reads: usize,
 }
 
@@ -114,7 +133,6 @@ impl<G: Groups> Phases<'_, G> {
         let search = self.search;
         let depth = if search.size == 0 { 0 } else { search.from.saturating_add(search.size) };
         let mut next_page = self.first_candidates(depth);
-        let mut batch_len = next_page.size;
         let starts_at_top = next_page.after.is_none();
         let mut page = self.searcher.run(&next_page, 0..Seq::MAX).await?;
         let mut found =
@@ -122,15 +140,31 @@ impl<G: Groups> Phases<'_, G> {
 
         let account = self.searcher.groups.account().part();
         let mut top = TopHits::new(&search.sort, depth);
-        let mut matches = 0;
-        let mut examined = 0;
+        let (mut matches, mut passed) = (0, 0);
+        // Of the page, so many have been read, and so many of those have been scored.
+        let (mut read, mut scored) = (0, 0);
+        let mut verdicts = self.no_verdicts();
         let is_exhausted = loop {
-            let batch = &page.hits[examined..page.hits.len().min(examined + batch_len)];
+            let is_last_page = page.hits.len() < next_page.size;
+            let (left, wanted) = (page.hits.len() - read, self.reads_wanted(depth, passed));
+            let likely = self.reads + if is_last_page { wanted.min(left) } else { wanted };
+            if self.reads > 0 && self.trial.is_some_and(|most| likely > most) {
+                return Err(Stop::TooManyReads);
+            }
+            // A few more cost less than another round would.
+            let batch = &page.hits[read..][..if left <= 2 * wanted { left } else { wanted }];
             let Some(last) = batch.last() else { break depth > 0 };
-            examined += batch.len();
-            batch_len = batch_len.saturating_mul(2);
+            passed += self.read(batch, &mut verdicts).await?;
+            read += batch.len();
+            let is_at_end = read == page.hits.len();
+            if passed < depth && !is_at_end {
+                continue;
+            }
+
+            let batch = &page.hits[std::mem::replace(&mut scored, read)..read];
             // A hit that comes before `after` has no place, but its score may be the best.
-            let exact = self.among(batch, if search.after.is_some() { batch.len() } else { depth }).await?;
+            let size = if search.after.is_some() { batch.len() } else { depth };
+            let exact = self.among(batch, std::mem::replace(&mut verdicts, self.no_verdicts()), size).await?;
             matches += count_of(exact.total);
             found.max_score = found.max_score.into_iter().chain(exact.max_score).reduce(f32::max);
             let is_wanted =
@@ -138,20 +172,20 @@ impl<G: Groups> Phases<'_, G> {
             top.add(exact.hits.into_iter().filter(is_wanted));
             account.resize(top.bytes() + page.hits.iter().map(Hit::bytes).sum::<usize>())?;
 
-            let is_at_end = examined == page.hits.len();
-            if is_at_end && page.hits.len() < next_page.size {
+            if is_at_end && is_last_page {
                 break true;
             } else if top.last().is_some_and(|hit| compare_hits(&search.sort, hit, last).is_le()) {
                 break false;
-            } else if self.is_trial && self.is_behind(matches, depth) {
-                return Err(Stop::TooManyReads { was_trial: true });
             } else if is_at_end {
+                if self.trial.is_some_and(|most| self.reads + self.reads_wanted(depth, passed) > most) {
+                    return Err(Stop::TooManyReads);
+                }
                 next_page.after = Some(last.sort.to_vec());
                 next_page.size = next_page.size.saturating_mul(PAGE_GROWTH).min(CANDIDATES_IN_A_PAGE);
                 next_page.count_up_to = 0;
                 next_page.aggregations.clear();
                 page = self.searcher.run(&next_page, 0..Seq::MAX).await?;
-                examined = 0;
+                (read, scored) = (0, 0);
             }
         };
 
@@ -164,13 +198,15 @@ impl<G: Groups> Phases<'_, G> {
         Ok((found, matches > search.count_up_to || is_exhausted && starts_at_top))
     }
 
-    fn max_reads_in_trial(&self) -> usize {
-        TRIAL_READS * self.searcher.groups.limits().first_reads as usize
-    }
-
-    /// Whether matches come too seldom for a trial to fill the page.
-    fn is_behind(&self, matches: u64, depth: usize) -> bool {
-        self.decides_matches && (matches as usize).saturating_mul(self.max_reads_in_trial()) < depth * self.reads
+    /// How many more candidates are likely to fill the page, once so many have passed some check.
+    fn reads_wanted(&self, depth: usize, passed: usize) -> usize {
+        let first = depth.saturating_mul(FIRST_READS_PER_HIT).min(self.searcher.groups.limits().first_reads as usize);
+        match depth.saturating_sub(passed) {
+            _ if self.reads == 0 => first.max(depth).max(1),
+            // Enough have passed, but their scores have fallen short of their bounds.
+            0 => self.reads,
+            missing => (SPARE_READS * (missing * self.reads) as f64 / (passed + 1) as f64) as usize + depth,
+        }
     }
 
     fn first_candidates(&self, depth: usize) -> Search {
@@ -214,7 +250,9 @@ impl<G: Groups> Phases<'_, G> {
         loop {
             let page = self.searcher.run(&next_page, 0..below).await?.hits;
             let Some(last) = page.last() else { return Ok(total(matches, limit)) };
-            matches += count_of(self.among(&page, 0).await?.total);
+            let mut verdicts = self.no_verdicts();
+            self.read(&page, &mut verdicts).await?;
+            matches += count_of(self.among(&page, verdicts, 0).await?.total);
             if matches > limit || page.len() < next_page.size {
                 return Ok(total(matches, limit));
             }
@@ -223,27 +261,84 @@ impl<G: Groups> Phases<'_, G> {
         }
     }
 
-    /// Reads some candidates, and gives the best so many of them by the exact query, and how many match.
-    async fn among(&mut self, candidates: &[Hit], size: usize) -> Result<Found, Stop> {
-        self.reads += candidates.len() * self.checks.len();
-        if self.reads > if self.is_trial { self.max_reads_in_trial() } else { self.searcher.refusing_above(MAX_READS) }
-        {
-            return Err(Stop::TooManyReads { was_trial: self.is_trial });
+    fn no_verdicts(&self) -> Verdicts {
+        Verdicts { passing: vec![Vec::new(); self.checks.len()], account: self.searcher.groups.account().part() }
+    }
+
+    /// Reads some candidates for all checks, and tells how many pass any.
+    async fn read(&mut self, candidates: &[Hit], verdicts: &mut Verdicts) -> Result<usize, Stop> {
+        self.reads += candidates.len();
+        let most = self.trial.map_or(self.searcher.refusing_above(MAX_READS) / self.checks.len(), |most| 2 * most);
+        if self.reads > most {
+            return Err(Stop::TooManyReads);
         }
-        let account = self.searcher.groups.account().part();
-        let mut outcomes = Vec::new();
-        for check in &self.checks {
-            outcomes.push(check.of_hits(self.searcher, candidates, &account).await?);
+        let passing = check::read(self.searcher, &self.checks, candidates, &verdicts.account).await?;
+        let passed = passing_any(&passing).len();
+        verdicts.passing.iter_mut().zip(passing).for_each(|(all, more)| all.extend(more));
+        Ok(passed)
+    }
+
+    /// The best so many of some candidates by the exact query, and how many match. They have been read.
+    async fn among(&self, candidates: &[Hit], verdicts: Verdicts, size: usize) -> Result<Found, Stop> {
+        let (search, passed) = (self.search, passing_any(&verdicts.passing));
+        let may_match = |hit: &&Hit| !self.needs_a_check || passed.binary_search(&hit.seq).is_ok();
+        let candidates = Vec::from_iter(candidates.iter().filter(may_match));
+        if candidates.is_empty() || self.needs_a_check && matches!(&self.checks[..], [only] if only.is_of_a_range()) {
+            // A range scores just its bound, so they are the hits that the exact query would give, and in that order.
+            Shortcut::UnscoredReads.note();
+            let without_added_key =
+                |hit: &&Hit| Hit { sort: hit.sort.iter().take(search.sort.len()).cloned().collect(), ..**hit };
+            let hits = Vec::from_iter(candidates.iter().take(size).map(without_added_key));
+            let (total, max_score) = (Total::Exactly(candidates.len() as u64), best_score(search, &hits));
+            return Ok(Found { total, hits, max_score, aggregations: Vec::new() });
         }
         let mut versions = Vec::from_iter(candidates.iter().map(|hit| (hit.seq, 0.0)));
         versions.sort_by_key(|&(seq, _)| seq);
         let seqs = versions[0].0..versions[versions.len() - 1].0 + 1;
 
-        let must = vec![with_checks_as(self.searcher.index, &self.search.query, outcomes.into_iter())];
+        let outcomes = self.checks.iter().zip(verdicts.passing).map(|(check, passing)| check.passed_by(passing));
+        let must = vec![with_checks_as(self.searcher.index, &search.query, outcomes)];
         let query = Query::Bool(Bool { must, filter: vec![Query::Versions(versions)], ..Bool::default() });
         let count_up_to = if self.decides_matches { candidates.len() as u64 } else { 0 };
-        let search = Search { sort: self.search.sort.clone(), count_up_to, ..bare_search(query, SortBy::Seq, size) };
+        let search = Search { sort: search.sort.clone(), count_up_to, ..bare_search(query, SortBy::Seq, size) };
         Ok(self.searcher.run(&search, seqs).await?)
+    }
+}
+
+/// For each check, the candidates that have passed it, with their scores.
+struct Verdicts {
+    passing: Vec<Vec<(Seq, f32)>>,
+    account: Account,
+}
+
+/// Ascending.
+fn passing_any(passing: &[Vec<(Seq, f32)>]) -> Vec<Seq> {
+    let mut seqs = Vec::from_iter(passing.iter().flatten().map(|&(seq, _)| seq));
+    seqs.sort_unstable();
+    seqs.dedup();
+    seqs
+}
+
+/// Whether its shape alone shows that a query has no match.
+fn is_empty(query: &Query) -> bool {
+    match query {
+        Query::None => true,
+        Query::Constant(inner) | Query::Boost(inner, _) => is_empty(inner),
+        Query::FunctionScore(scored) => is_empty(&scored.query),
+        Query::Best(options, _) => options.iter().all(is_empty),
+        Query::Bool(Bool { must, filter, should, minimum_should_match, .. }) => {
+            must.iter().chain(filter).any(is_empty)
+                || should.iter().filter(|it| !is_empty(it)).count() < *minimum_should_match
+        }
+        _ => false,
+    }
+}
+
+/// See [`Found::max_score`]. The hits begin with the very best.
+pub(super) fn best_score(search: &Search, hits: &[Hit]) -> Option<f32> {
+    match hits.first()?.sort.first()? {
+        &Some(Value::Number(score)) if is_led_by_score(&search.sort) => Some(number::to_f64(score) as f32),
+        _ => None,
     }
 }
 
@@ -251,12 +346,26 @@ fn count_of((Total::Exactly(count) | Total::MoreThan(count)): Total) -> u64 {
     count
 }
 
-fn total(matches: u64, limit: u64) -> Total {
+pub(super) fn total(matches: u64, limit: u64) -> Total {
     if matches > limit { Total::MoreThan(limit) } else { Total::Exactly(matches) }
 }
 
+/// The checks that rewriting has deferred.
+pub(super) fn checks_of<'q>(index: &Index, query: &'q Query) -> Vec<&'q Query> {
+    let mut checks = Vec::new();
+    replace_checks(index, query, true, &mut |check, _| {
+        checks.push(check);
+        Query::None
+    });
+    checks
+}
+
 /// The query with these in place of its checks.
-fn with_checks_as(index: &Index, query: &Query, mut replacements: impl Iterator<Item = Query> + Send) -> Query {
+pub(super) fn with_checks_as(
+    index: &Index,
+    query: &Query,
+    mut replacements: impl Iterator<Item = Query> + Send,
+) -> Query {
     replace_checks(index, query, true, &mut |_, _| replacements.next().expect("there is one for each check"))
 }
 

@@ -9,7 +9,9 @@ mod evaluate;
 mod factors;
 mod fetched;
 mod filter_cache;
+mod gather;
 mod guesses;
+mod newest;
 mod occurrences;
 mod pass;
 mod patterns;
@@ -70,6 +72,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Occurrences { terms, max } => occurrences::count(snapshot, terms, *max as usize),
         Request::Spell(wanted) => spell::answer(snapshot, wanted)?,
         Request::Sweep(wanted) => Box::pin(sweep::answer(snapshot, group, wanted, peers)).await?,
+        Request::Gather(all) => Reply::Gathered(all.iter().map(|it| gather::gather(snapshot, it).ok()).collect()),
+        Request::Newest(wanted) => Reply::Newest(newest::newest(snapshot, wanted).ok()),
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

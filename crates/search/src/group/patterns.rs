@@ -2,8 +2,9 @@
 
 use super::dictionary::{self, Bounds};
 use crate::step::{Expansion, Reply};
-use epochal_model::{Term, Wildcard};
+use epochal_model::{Seq, Term, Wildcard};
 use epochal_store::{MAX_MERGED_POSTINGS, Part, Postings, Snapshot, TermSet};
+use std::ops::Range;
 use std::sync::LazyLock;
 
 const OFFSET_BYTES: usize = size_of::<u32>();
@@ -11,13 +12,21 @@ const OFFSET_BYTES: usize = size_of::<u32>();
 /// Stands for the terms of a list that several have been united in. It is of no field, so that list tells of no other word.
 pub static SEVERAL_TERMS: LazyLock<Term> = LazyLock::new(Term::every_document);
 
+pub type Lists<'a> = Vec<(Part<'a>, Postings<'a>, &'a Term)>;
+
 /// Lists that between them have the group's postings of a pattern's terms. `None` if to find them would take more than so
 /// many looks at a term.
-pub fn lists<'a>(
+pub fn lists<'a>(snapshot: &'a Snapshot, pattern: &Expansion, mut looks: usize) -> Option<Lists<'a>> {
+    lists_within(snapshot, pattern, &(0..Seq::MAX), &mut looks)
+}
+
+/// The same, in the parts that have any of some seqs. It counts the looks down.
+pub fn lists_within<'a>(
     snapshot: &'a Snapshot,
     pattern: &Expansion,
-    mut looks: usize,
-) -> Option<Vec<(Part<'a>, Postings<'a>, &'a Term)>> {
+    seqs: &Range<Seq>,
+    looks: &mut usize,
+) -> Option<Lists<'a>> {
     let Bounds { prefix, start, letters } = Bounds::of(pattern);
     let fits = pattern.like.as_ref().map(Wildcard::matcher);
     let set = TermSet {
@@ -29,8 +38,8 @@ pub fn lists<'a>(
         has: &|word| fits.as_ref().is_none_or(|fits| str::from_utf8(word).is_ok_and(fits)),
     };
     let mut lists = Vec::new();
-    for part in snapshot.parts() {
-        let of_part = snapshot.lists_of(part, &set, &mut looks)?;
+    for part in snapshot.parts().filter(|part| part.seqs().start < seqs.end && seqs.start < part.seqs().end) {
+        let of_part = snapshot.lists_of(part, &set, looks)?;
         lists.extend(of_part.map(|(postings, term)| (part, postings, term.unwrap_or(&SEVERAL_TERMS))));
     }
     Some(lists)

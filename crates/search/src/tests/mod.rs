@@ -8,6 +8,7 @@ mod exactness;
 mod facets;
 mod filter_cache;
 mod geo;
+mod keystrokes;
 mod marks;
 mod naive;
 mod offers;

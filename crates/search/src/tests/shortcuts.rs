@@ -8,7 +8,9 @@ use crate::place::Place;
 use crate::shortcut::Shortcut::*;
 use crate::shortcut::{self, Shortcut};
 use crate::{Estimates, Limits, holds_throughout};
-use epochal_model::{Function, FunctionScore, GroupId, Query, Search, SortBy, Term};
+use epochal_model::{
+    Bool, FieldId, FieldKind, Function, FunctionScore, GroupId, Query, Search, SortBy, SortKey, SortMode, Term,
+};
 use epochal_platform::sim::World;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,8 +59,12 @@ const FEATURES: &[Feature] = &[
         |it| it.after.is_some(),
         &[RarerAlternatives, RareWordsDrive, RareWordsProbed, Outscored, PresumedWeights, Misweighed],
     ),
-    ("aggregations", |it| !it.aggregations.is_empty(), &[]),
+    ("aggregations", |it| !it.aggregations.is_empty(), &[UnscoredReads, GatheredRanges]),
 ];
+
+/// These are for searches that have no other features than some.
+const NARROW: &[(Shortcut, &[&str])] =
+    &[(RangesAlone, &["anything", "a pattern", "from"]), (NewestOfARange, &["anything", "a pattern", "from"])];
 
 /// Only the searches of documents with [offers](super::offers) have these.
 const FURTHER_FEATURES: &[Feature] = &[
@@ -130,16 +136,13 @@ fn terms_of(cluster: &Cluster, query: &Query) -> BTreeSet<(GroupId, Term)> {
 
 /// Runs a search under several plans, and notes the terms that it names.
 async fn check_plans(
+    mut search: Search,
     cluster: &mut Cluster,
     random: &mut Random,
     is_large: bool,
     named: &mut Vec<Term>,
     census: &mut Census,
 ) {
-    let mut search = if random.rng.usize(..6) == 0 { random.search() } else { random.search_with_any_features() };
-    if census.has_offers {
-        search = random.add_offers_places_or_slops(search);
-    }
     let epoch = if random.rng.usize(..4) == 0 { random.pick(&cluster.readable_epochs()) } else { cluster.latest() };
     let mut expected = cluster.expected(epoch, &search);
     if random.rng.bool() {
@@ -171,6 +174,15 @@ async fn check_plans(
     named.extend(own.into_iter().map(|(_, term)| term).filter(|term| term.field_and_value().is_some()));
 }
 
+/// Such as the cheapest from some price on.
+fn ordered_by_its_filter(random: &mut Random) -> Search {
+    let field = random.field(|field| field.kind == FieldKind::Long);
+    let filter = vec![Query::NumberRange(field, random.number() / 2, i64::MAX)];
+    let query = Query::Bool(Bool { must: vec![Query::Term(FieldId(0), random.word())], filter, ..Bool::default() });
+    let sort = vec![SortKey::new(SortBy::Field(field, SortMode::Min), random.rng.bool())];
+    Search { query, sort, after: None, ..random.search() }
+}
+
 fn check_history(seed: u64, census: &mut Census) {
     World::run(seed, async |world| {
         // A tally takes a list of several blocks in a segment, and room beside the memtable.
@@ -191,8 +203,21 @@ fn check_history(seed: u64, census: &mut Census) {
                 cluster.write([], false).await;
             }
             for _ in 0..16 {
-                check_plans(&mut cluster, &mut random, ids > 150, &mut named, census).await;
+                let mut search =
+                    if random.rng.usize(..6) == 0 { random.search() } else { random.search_with_any_features() };
+                if census.has_offers {
+                    search = random.add_offers_places_or_slops(search);
+                }
+                check_plans(search, &mut cluster, &mut random, ids > 150, &mut named, census).await;
             }
+        }
+        // Some shortcuts are for shapes that are seldom drawn by chance.
+        for round in 0..8 {
+            let mut search = if round < 6 { random.keystroke() } else { ordered_by_its_filter(&mut random) };
+            if census.has_offers && random.rng.usize(..4) == 0 {
+                search = random.add_offers_places_or_slops(search);
+            }
+            check_plans(search, &mut cluster, &mut random, false, &mut named, census).await;
         }
     });
 }
@@ -222,6 +247,7 @@ fn check_histories(count: u64, mut census: Census) {
         let unmet = census.features().iter().filter(|&&(feature, _, ruled_out)| {
             times(feature) < if feature == "anything" { 10 } else { census.searches / SEARCHES_PER_CROSSING }.min(10)
                 && !ruled_out.contains(&shortcut)
+                && NARROW.iter().all(|(narrow, features)| *narrow != shortcut || features.contains(&feature))
         });
         missing.extend(unmet.map(|(feature, ..)| (shortcut, feature)));
     }

@@ -1,0 +1,81 @@
+//! What a search box sends for each keystroke: some words and a prefix, in one text or several.
+
+use super::exactness::{cluster_of, edit, shuffle_terms, terms};
+use super::random::{Random, with_clause};
+use crate::Estimates;
+use crate::shortcut::Shortcut;
+use epochal_model::{Bool, FieldKind, Query, Search, SortBy, SortKey};
+use epochal_platform::sim::World;
+use std::collections::BTreeMap;
+
+impl Random {
+    pub fn keystroke(&mut self) -> Search {
+        let texts = self.schema.iter().filter(|(_, field)| field.kind == FieldKind::Text).map(|(id, _)| id);
+        let texts = Vec::from_iter(texts.take(self.rng.usize(1..=2)));
+        let words = Vec::from_iter((0..self.pick(&[0, 0, 0, 1, 1, 2])).map(|_| self.word()));
+        let mut prefix = self.word();
+        prefix.truncate(prefix.floor_char_boundary(self.rng.usize(1..5)));
+        let needs_all = self.rng.usize(..4) > 0;
+        let mut in_text = |&field| {
+            let words = words.iter().map(|word| Query::Term(field, word.clone()));
+            let should = Vec::from_iter(words.chain([Query::beginning_with(field, prefix.clone())]));
+            let minimum_should_match = if needs_all { should.len() } else { 1 };
+            let clauses = Bool { should, minimum_should_match, ..Bool::default() };
+            Query::Boost(Query::Bool(clauses).into(), self.pick(&[1.0, 1.0, 0.0, 0.3, 3.0]))
+        };
+        let mut query = Query::Best(texts.iter().map(&mut in_text).collect(), self.pick(&[0.0, 0.3, 1.0]));
+        match self.rng.usize(..8) {
+            0 => query = with_clause(query, self.query(0), self.rng.usize(..5)),
+            1 => query = with_clause(query, Query::beginning_with(texts[0], self.word()), self.rng.usize(..5)),
+            _ => {}
+        }
+        let mut search = Search { query, aggregations: Vec::new(), ..self.search() };
+        if self.rng.usize(..6) > 0 {
+            use SortBy::{Score, Seq, SeqNo};
+            let keys =
+                self.pick(&[&[Score, SeqNo][..], &[Score, SeqNo], &[Score], &[Score, Seq], &[SeqNo, Score], &[Seq]]);
+            search.sort = keys.iter().map(|by| SortKey::new(by.clone(), true)).collect();
+        }
+        search
+    }
+}
+
+#[test]
+fn keystrokes_are_exact_under_pins_splits_and_reissues() {
+    let mut taken = BTreeMap::<Shortcut, usize>::new();
+    for seed in super::seeds(24) {
+        World::run(seed, async |world| {
+            let ids = if seed % 4 == 3 { 2000 } else { 200 };
+            let mut random = Random::new(seed, ids).with_a_second_text().with_any_similarities();
+            let mut cluster = cluster_of(&world, random.schema.clone(), &mut random, &[20_000, 1 << 30]).await;
+            let mut named = Vec::new();
+            for _ in 0..8 {
+                shuffle_terms(&mut cluster, &mut random, &named).await;
+                edit(&mut cluster, &mut random, ids / 2).await;
+                let reissued = random.pick(&[0, 0, ids / 8, 3 * ids]);
+                cluster.reissue(Vec::from_iter((0..reissued).map(|_| random.id()))).await;
+                for _ in 0..12 {
+                    let (epoch, mut search) = (random.pick(&cluster.readable_epochs()), random.keystroke());
+                    if random.rng.bool() {
+                        cluster.estimates = Estimates::default();
+                    }
+                    // The second knows what the first has learnt, and the third goes on to another page.
+                    for is_last in [false, false, true] {
+                        let (found, traffic) = cluster.check(random.limits(), epoch, &search).await;
+                        let words = terms(&traffic).map(|(_, term)| term.clone());
+                        named.extend(words.filter(|it| it.field_and_value().is_some()));
+                        traffic.shortcuts.iter().for_each(|&it| *taken.entry(it).or_default() += 1);
+                        if let Some(hit) = found.hits.last().filter(|_| is_last && random.rng.bool()) {
+                            search.after = Some(hit.sort.to_vec());
+                            cluster.check(random.limits(), epoch, &search).await;
+                        }
+                    }
+                }
+            }
+        });
+    }
+    use Shortcut::{GatheredRanges, NewestOfARange, RangesAlone, Surveyed, TwoPhases, UnscoredReads};
+    for shortcut in [GatheredRanges, NewestOfARange, RangesAlone, Surveyed, TwoPhases, UnscoredReads] {
+        assert!(taken.get(&shortcut) > Some(&50), "{shortcut:?} among {taken:?}");
+    }
+}
