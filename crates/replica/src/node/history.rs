@@ -5,9 +5,11 @@
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::{group, partition};
+use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{History, Joined};
 use epochal_model::{Epoch, Era, ReplicaSet};
+use epochal_platform::{Host, Wal};
 use std::{io, time::Duration};
 use tokio::time::sleep;
 
@@ -27,10 +29,21 @@ impl LastEpoch {
         if epoch == replica.store.checkpoint() {
             return Ok(Some(LastEpoch(epoch, replica.store.era_of_checkpoint())));
         }
-        let head_of = if matches!(set, ReplicaSet::Group(_)) { group::head_of } else { partition::head_of };
         // A record that cannot be read stops the replica as it is applied.
-        let head = replica.records(epoch).await?.first().and_then(|record| head_of(record));
-        Ok(head.map(|head| LastEpoch(epoch, head.era.0)))
+        Ok(LastEpoch::of_record(set, &replica.records(epoch).await?))
+    }
+
+    /// For a log whose store could not be opened. Its last intact record counts.
+    pub async fn of_log(host: &Host, log: Wal, set: ReplicaSet, joined: Joined) -> Option<LastEpoch> {
+        if joined.cluster_version < ClusterVersion::V10 {
+            return None;
+        }
+        host.blocking(move || log.range().rev().find_map(|it| LastEpoch::of_record(set, &log.read(it, 1).ok()?))).await
+    }
+
+    fn of_record(set: ReplicaSet, records: &[Bytes]) -> Option<LastEpoch> {
+        let head_of = if matches!(set, ReplicaSet::Group(_)) { group::head_of } else { partition::head_of };
+        head_of(records.first()?).map(|head| LastEpoch(head.epoch, head.era.0))
     }
 
     pub async fn check(self, context: &Context) -> History {

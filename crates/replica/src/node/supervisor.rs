@@ -366,7 +366,11 @@ impl Supervisor {
         if may_be_sound {
             let dir = home.log.clone();
             match host.background(move || Wal::open(dir, LOG_FILE_BYTES)).await {
-                Ok(log) => *self.old_log.write() = Some(log),
+                Ok(log) => tokio::select! {
+                    biased;
+                    () = self.ended() => return Ok(false),
+                    is_ours = self.is_of_our_history(&log) => *self.old_log.write() = is_ours.then_some(log.clone()),
+                },
                 Err(error) if is_damage(&error) => is_log_damaged = true,
                 Err(error) => return Err(error),
             }
@@ -389,6 +393,14 @@ impl Supervisor {
                 return Ok(false);
             }
         }
+    }
+
+    async fn is_of_our_history(&self, log: &Wal) -> bool {
+        self.is_vouched_for.load(Relaxed)
+            || match LastEpoch::of_log(&self.context.host, log.clone(), self.set, self.joined).await {
+                Some(last) => last.check(&self.context).await == History::Ours,
+                None => true,
+            }
     }
 
     pub async fn read_log(&self, request: ReadLog) -> Result<Vec<Bytes>, Refusal> {
