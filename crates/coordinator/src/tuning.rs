@@ -53,8 +53,9 @@ pub mod pace {
 pub mod budget {
     use std::time::Duration;
 
-    /// What they may add to the time that the quickest epochs take, while edits arrive.
-    pub const MAX_DELAY_OF_EDITS: Duration = Duration::from_millis(60);
+    /// What they may add to the time that the quickest epochs take, while edits arrive. With 60 ms, a load beside the main job is half
+    /// as fast again, but the edits miss their limit. See `journal/overload/one-budget.md`.
+    pub const MAX_DELAY_OF_EDITS: Duration = Duration::from_millis(40);
     /// The first edit after a load's quiet spell may wait so long.
     pub const MAX_TRANSIT_OF_A_LOAD: Duration = Duration::from_millis(500);
 }

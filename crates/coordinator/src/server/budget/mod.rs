@@ -159,9 +159,8 @@ fn share_out(demands: &[Demand], budget: Budget) -> Choice {
         }
     }
 
-    // A load's window is spread over two epochs at least, so that the groups apply one while the partitions apply the next.
-    let for_paced = allowance.saturating_sub(unpaced).max(allowance / PARTS);
-    let for_paced = if is_beside_edits { for_paced } else { for_paced.min(window / 2) };
+    // The window is spread over two epochs at least, so that the groups apply one while the partitions apply the next.
+    let for_paced = allowance.saturating_sub(unpaced).max(allowance / PARTS).min(window / 2);
     let room = left_by(of_oldest + awaited);
     // Requests of about the same price keep their order.
     order.sort_by_key(|&place| demands[place].price.each.max(1).ilog(4));
