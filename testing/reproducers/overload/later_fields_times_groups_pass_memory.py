@@ -31,17 +31,17 @@ def watch(c, path, request):
 
 
 def by_a_copy(c):
-    c.must("PUT", "/old", {"mappings": {"properties": {"codes": CODES, "text": {"type": "text"}}}})
+    c.must("PUT", "/old", {"settings": COSTLIEST, "mappings": {"properties": {"codes": CODES, "text": {"type": "text"}}}})
     c.must("PUT", "/old/_doc/1?timeout=60s", {"codes": codes(40), "text": WORDS})
     wide = {"properties": {"codes": {**CODES, "fields": {f"f{n}": CODES for n in range(40)}}, "text": {"type": "text"}}}
     c.must("PUT", "/old/_mapping", wide)
-    c.must("PUT", "/new", {"mappings": wide})
+    c.must("PUT", "/new", {"settings": COSTLIEST, "mappings": wide})
     return watch(c, "/_reindex", {"source": {"index": "old"}, "dest": {"index": "new"}})
 
 
 def by_later_words(c):
     wide = {**CODES, "fields": {f"f{n}": CODES for n in range(20)}}
-    c.must("PUT", "/mute", {"mappings": {"dynamic": False, "properties": {"codes": wide}}})
+    c.must("PUT", "/mute", {"settings": COSTLIEST, "mappings": {"dynamic": False, "properties": {"codes": wide}}})
     c.must("PUT", "/mute/_doc/1?timeout=60s", {"codes": codes(30), "text": WORDS})
     c.must("PUT", "/mute/_mapping", {"properties": {"text": {"type": "text"}}})
     return watch(c, "/mute/_update/1", {"doc": {"n": 1}})

@@ -18,7 +18,7 @@ DOWN = os.environ.get("DOWN", "c1").split()
 
 
 def body(cluster):
-    cluster.must("PUT", "/shop", {"mappings": {"properties": {"tags": {"type": "keyword"}, "sizes": {"type": "long"}}}})
+    cluster.must("PUT", "/shop", {"settings": COSTLIEST, "mappings": {"properties": {"tags": {"type": "keyword"}, "sizes": {"type": "long"}}}})
     document = {"tags": [f"t{n}" for n in range(600)], "sizes": [n % 10 for n in range(NUMBERS)]}
     peaks = dict.fromkeys(cluster.nodes(), 0)
     done = threading.Event()

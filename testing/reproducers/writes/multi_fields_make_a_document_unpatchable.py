@@ -16,7 +16,7 @@ from rig import *
 
 
 def body(cluster):
-    cluster.must("PUT", "/shop", {"mappings": {"properties": {"text": {"type": "text"}, "stock": {"type": "integer"}}}})
+    cluster.must("PUT", "/shop", {"settings": COSTLIEST, "mappings": {"properties": {"text": {"type": "text"}, "stock": {"type": "integer"}}}})
     for id, words in [("large", 400_000), ("small", 100)]:
         cluster.must("PUT", f"/shop/_doc/{id}?timeout=60s", {"text": " ".join(f"w{n}" for n in range(words)), "stock": 0})
     fields = {f"f{n}": {"type": "text"} for n in range(24)}
