@@ -68,8 +68,9 @@ const TRIES_TO_FORESEE: usize = 3;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
 /// A batch of a live reindex waits no longer for room, since its job can make some by slowing others' writes. Any debt
-/// that a partition's throttle had to begin with is paid in this time.
-pub const WAIT_OF_A_MIRROR: Duration = Duration::from_secs(7);
+/// that a partition's throttle had to begin with is paid in 7 s. The rest is for staging on a slow machine: a batch that is given up
+/// after the throttle has let it in leaves as great a debt for its next try.
+pub const WAIT_OF_A_MIRROR: Duration = Duration::from_secs(12);
 
 pub(crate) struct Queue {
     edits: Arc<Gathering>,
