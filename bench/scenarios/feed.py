@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what a nightly feed does to sellers' edits, on the cluster that `run up` and `run load` have made.
 
-    feed.py streams RATE [ITEMS]    eight streams of bulks of 10,000 listings, or so many: alone, and then beside the main job at RATE searches a second
+    feed.py streams RATE [ITEMS]    eight streams of bulks of 10,000 listings, or so many, beside the main job at RATE searches a second
     feed.py instalments RATE        the same for one bulk of 99 MB after another
     feed.py restore RATE            the same for a restore of the listings; `run up` needs `--snapshot-folder`
     feed.py huge                    small writes beside one bulk of 99 MB, which has the default timeout
@@ -17,7 +17,7 @@ ROOT = os.path.abspath(f"{__file__}/../../..")
 DIR = os.environ.get("DIR", f"{ROOT}/target/bench/data")
 REFEREE = os.environ.get("BIN", f"{ROOT}/target/release") + "/referee"
 FEED_LISTINGS = os.environ.get("FEED_LISTINGS", "1500000")
-SECONDS = 12
+WARMUP, SECONDS = 4, 12
 LEAST_FEED_RATE = 50_000
 
 
@@ -34,54 +34,57 @@ def referee(*words):
     return (done.stdout or done.stderr).splitlines()[-1]
 
 
-def beside_the_main_job(rate: str, feed: Callable[[], int]) -> bool:
-    """`feed` stores some listings in the index `feed`, and tells how many. It is repeated for as long as the main job runs."""
-    def timed(until: Callable[[], bool]) -> float:
-        began, listings = time.monotonic(), feed()
-        while not until():
-            listings += feed()
-        speed = listings / (time.monotonic() - began)
-        ask("DELETE", "/feed?timeout=60s")
-        return speed
+def stored() -> int:
+    """How many listings the index `feed` has, or has been given by a restore."""
+    restores = ask("GET", "/_tasks?actions=*restore&detailed&group_by=none")[1]["tasks"]
+    return sum(int(task["status"]["created"]) for task in restores) or int(ask("GET", "/feed/_count")[1].get("count", 0))
 
-    alone = timed(lambda: True)
+
+def beside_the_main_job(rate: str, feed: Callable[[], None]) -> bool:
+    """`feed` adds listings to the index `feed`, and is repeated. Only what it stores while the main job is measured counts."""
+    def keep_feeding() -> None:
+        while not main_job.done():
+            feed()
+
     with ThreadPoolExecutor() as pool:
-        end = time.monotonic() + SECONDS + 3
-        fed = pool.submit(timed, lambda: time.monotonic() > end)
-        summary = json.loads(referee("run", "--state", f"{DIR}/state", "--rate", rate, "--edit-rate", int(rate) * 12 // 5, "--warmup", 2, "--seconds", SECONDS, "--check", 20))
+        main_job = pool.submit(referee, "run", "--state", f"{DIR}/state", "--rate", rate, "--edit-rate", int(rate) * 12 // 5, "--warmup", WARMUP, "--seconds", SECONDS, "--check", 20)
+        time.sleep(WARMUP / 2)
+        feeding = pool.submit(keep_feeding)
+        time.sleep(WARMUP / 2)
+        began, before = time.monotonic(), stored()
+        time.sleep(SECONDS)
+        speed = (stored() - before) / (time.monotonic() - began)
+        summary = json.loads(main_job.result())
+        ask("POST", "/_tasks/_cancel?actions=*restore")
+        feeding.result()
+    ask("DELETE", "/feed?timeout=60s")
     limits = {"searches": 50, "edits": 250}
     times = ", ".join("{} p50 {p50_ms:.0f} p99 {p99_ms:.0f} ms, {failed} failed".format(kind, **summary[kind]) for kind in limits)
-    print(f"{sys.argv[1]}: {alone:.0f} listings a second alone, {fed.result():.0f} beside {times}; {summary['verdict']}")
+    print(f"{sys.argv[1]}: {speed:.0f} listings a second beside {times}; {summary['verdict']}")
     is_kept = all(summary[kind]["p99_ms"] <= limit and not summary[kind]["failed"] for kind, limit in limits.items())
-    return summary["verdict"] == "ok" and is_kept and fed.result() >= LEAST_FEED_RATE
+    return summary["verdict"] == "ok" and is_kept and speed >= LEAST_FEED_RATE
 
 
 def streams(rate: str, items: str = "10000") -> bool:
-    def feed() -> int:
+    def feed() -> None:
         referee("load", "--index", "feed", "--state", f"{DIR}/feed-state", "--replace", "--listings", FEED_LISTINGS, "--clients", 8, "--batch", items)
-        return int(ask("GET", "/feed/_count")[1]["count"])
 
     return beside_the_main_job(rate, feed)
 
 
 def instalments(rate: str) -> bool:
-    definition, body = ask("GET", "/listings/_mapping")[1]["listings"], bulk_of(some_listings(), 99)
-
-    def feed() -> int:
-        ask("PUT", "/feed?timeout=60s", definition)
+    def feed() -> None:
         answer = ask("POST", "/feed/_bulk?filter_path=errors,error", body)
         assert answer == (200, {"errors": False}), answer
-        return body.count(b"\n") // 2
 
+    body = bulk_of(some_listings(), 99)
+    assert ask("PUT", "/feed?timeout=60s", ask("GET", "/listings/_mapping")[1]["listings"])[0] == 200
     return beside_the_main_job(rate, feed)
 
 
 def restore(rate: str) -> bool:
-    def feed() -> int:
-        ask("DELETE", "/feed?timeout=60s")
-        answer = ask("POST", "/_snapshot/feed/one/_restore?wait_for_completion=true", {"rename_pattern": "listings", "rename_replacement": "feed"})
-        assert answer[0] == 200, answer
-        return int(ask("GET", "/feed/_count")[1]["count"])
+    def feed() -> None:
+        ask("POST", "/_snapshot/feed/one/_restore?wait_for_completion=true", {"rename_pattern": "listings", "rename_replacement": "feed"})
 
     assert ask("PUT", "/_snapshot/feed", {"type": "fs", "settings": {"location": "feed"}})[0] == 200
     ask("PUT", "/_snapshot/feed/one?wait_for_completion=true", {"indices": "listings"})
@@ -91,7 +94,7 @@ def restore(rate: str) -> bool:
 def bulk_of(sources: list[object], megabytes: int) -> bytes:
     body, lines = bytearray(), itertools.cycle([json.dumps(source) for source in sources])
     while len(body) < megabytes * 1_000_000:
-        body += f'{{"index":{{"_id":"{len(body)}"}}}}\n{next(lines)}\n'.encode()
+        body += f'{{"index":{{}}}}\n{next(lines)}\n'.encode()
     return bytes(body)
 
 
