@@ -1,0 +1,59 @@
+# Huge bulks in instalments, and a lower limit for a new document
+
+> **In short.** A bulk of over 10 MB is cut into requests of about 1,000 items, which [the budget](one-budget.md) paces. On four cores, a write beside one of 39 MB waited for 0.2 s, where it had for 2 to 6.
+> A new document may cost 100 million beside its bytes. **One bulk of up to 10 MB with very costly items still holds writes up for seconds.**
+>
+> This replaces what [E6](../bugs/e6-a-bulk-holds-up-other-writes.md) says of a cure.
+
+## The problem
+
+All items of a bulk shared an epoch, and epochs are applied in order. Beside a bulk of 90 MB, edits waited for 4.4 s, and 940 were refused.
+
+| Option | Outcome |
+| --- | --- |
+| Derive a bulk's rows before it is sealed | [Not built.](a-large-epochs-timeline.md#one-huge-bulk) The groups would still take half a second. |
+| Apply it to hidden tables, and reveal those at once | Not built. It was reckoned at 2,500 lines, and would still stall for the old versions' deaths. |
+| **Cut it at the gateway** | Chosen. No replica and no member knows of it. The price is that such a bulk is seen in parts. |
+
+## Keys
+
+The rules are at the top of `gateway/write/instalments.rs`. The first five come from a small exhaustive model, which did not let keys expire. These were found afterwards:
+
+- **Later keys outlive the first.** A key that was used again after it had expired would have applied the first instalment anew, and found the others' old results. So their keys are made from the first one's epoch too.
+- **A retry may take longer than a key's slack.** So it looks all keys up at once. Those that are unused are safe for ten minutes more, and the others' results are read without staging anything.
+- **An upgrade may be finished between two copies.** The first instalment has the client's key with another hash of the body. So either form takes the other's key for reused, and then looks under the other hash.
+- **A retry brought a deleted index back,** with the rest of the bulk in it. A second reader found that. An instalment no longer creates an index that an earlier one has written to.
+
+To know whether an instalment brings a field takes a look at its documents. A separate look would read them twice, so the next is begun as soon as the last has been resolved.
+
+`testing/sim/tests/instalments.rs` has the stories, and `testing/reproducers/writes/bulk_in_instalments_is_applied_twice.py` kills real gateways. In its run, 24 attempts had no result, and each item was applied once.
+
+**The grants for 100 MB were not deleted.** Version 9 needs them, and so does an instalment that is large because all of its items have one id.
+
+## A new document
+
+`costliest_document_holds_up_writes.py` finds nearly the largest document of each shape that is accepted, and patches it beside another writer. These are the longest waits, on four cores of a busy machine, once each.
+The first is an optimised build, and the second a debug build.
+
+| Shape | At 320 million | At 100 million beside its bytes |
+| --- | --- | --- |
+| N-grams | 475,000 words: **1.15 s** | 150,000: 0.40 s |
+| Prose | 1,500,000 words: 0.39 s | 844,000: 0.46 s, and once 0.91 |
+| Different words | 633,000: 0.26 s | 267,000: 0.09 s to delete |
+| Keywords | 150,000: 0.12 s | 47,500: 0.08 s |
+| Bytes that are not indexed | 16 MB: 0.05 s | The same |
+
+The plan was to lower the limit tenfold. But only n-grams passed a second, and a tenth would have refused any source of over 4 MB, which takes no time at all. So a source's bytes do not count, and the rest has a third.
+A listing costs 12,000.
+
+| For a stored document that costs more | Outcome |
+| --- | --- |
+| Allow each edit a sixteenth more than the last version | Not built. Some twenty edits would take any new document to the old limit. |
+| **Hold it to the old limit alone** | Chosen. A restore and a copy already say where their documents come from. One that more groups or fields have taken past the limit is found by pricing its old version again. |
+
+A `_reindex` with a script makes new documents, so it needs `index.mapping.document_cost.limit` for such ones.
+
+## What is left
+
+`costliest_bulks_fail_other_writes.py` shows waits of 2 to 5 s beside the costliest bulks of 10 MB, with a debug build on four crowded cores. A request may spend 320 million for each thread, and the costliest shapes take 4 to 6 ns a unit.
+A third of that would keep the second, but would refuse items of ordinary bulks with n-grams. The cure is to correct the prices of those shapes first: dates with many formats, and short values in many fields.
