@@ -41,6 +41,9 @@ The cells have the edits' p50 and p99 in ms. The searches' p99 was 15 to 39 ms, 
 
 The plan said 60 ms. That missed the edits' limit five times in six, and still did not reach the rate, so sellers come first.
 
+**The window stuck at one bulk.** Three rows have the same 22,000 a second, which is one instalment at a time. Little's law gives too small a window where most of an epoch's time is fixed, so a second bulk was never tried.
+The tests' model showed the same, at a quarter of its replicas' speed. After each quick epoch the window now grows by an eighth, until it has room for one batch more than was under way.
+
 **A wrong measure.** In these runs the streams and the restore seemed to get 45,000 to 57,000 a second. But they outlasted the main job, and their time alone was counted. `feed.py` now counts only what is stored beside it.
 The first two loads also fell in [the minute after a load](../writes/taking-turns-at-the-disk.md), in which edits are slow anyway.
 

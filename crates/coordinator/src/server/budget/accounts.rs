@@ -152,22 +152,21 @@ impl Accounts {
 
     /// Takes note that the watermark has reached an epoch, or that it was not sealed after all. Tells whether that makes room.
     pub fn finish(&mut self, Spent { batches, sealed_at, work, is_calm }: Spent, now: Duration) -> bool {
-        let shares = Vec::from_iter(batches.iter().filter_map(|id| Some(self.under_way.remove(id)?.0)));
+        let finished = batches.iter().filter_map(|id| self.under_way.remove(id));
+        let paced = Vec::from_iter(finished.filter(|&(share, _)| share != Share::Unpaced));
         if self.awaited_edit.take_if(|came| *came <= sealed_at).is_some() {
             self.spell_ends = now + SPELL;
         }
         if is_calm {
             self.window.observe_calm(now - sealed_at);
         }
-        if shares.iter().all(|&share| share == Share::Unpaced) {
-            return false;
-        }
+        let Some(smallest) = paced.iter().map(|(_, price)| price.work).min() else { return false };
         if let Some(work) = work {
-            self.window.observe(work, now - sealed_at, now);
+            self.window.observe(work, smallest, now - sealed_at, now);
         }
         let took = now - sealed_at.max(std::mem::replace(&mut self.last_finished, now));
         // Those that have queued behind it get on before the next. A load gains nothing by resting for itself.
-        if shares.contains(&Share::Oldest) && self.last_unpaced > sealed_at {
+        if paced.iter().any(|&(share, _)| share == Share::Oldest) && self.last_unpaced > sealed_at {
             let overrun = took.saturating_sub(self.window.allowed(self.is_beside_edits(now)));
             self.rest_ends = self.rest_ends.max(now + (2 * overrun).min(took * 3 / 4).min(MAX_REST));
         }

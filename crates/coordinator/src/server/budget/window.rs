@@ -53,8 +53,8 @@ impl Window {
         self.quickest = Some(quickest + (transit - quickest).min(MAX_DELAY_OF_EDITS) / EPOCHS_REMEMBERED);
     }
 
-    /// Takes note of an epoch that had so much paced work in it and before it.
-    pub fn observe(&mut self, work: u64, transit: Duration, now: Duration) {
+    /// Takes note of an epoch that had so much paced work in it and before it, and so much in its smallest paced batch.
+    pub fn observe(&mut self, work: u64, of_a_batch: u64, transit: Duration, now: Duration) {
         if now > self.measured + LASTS {
             self.beside_edits = 0;
         }
@@ -62,8 +62,13 @@ impl Window {
         let revised = |window: u64, allowed: Duration| {
             // By Little's law, so much would have taken just the time that is allowed.
             let fitting = (work as f64 * allowed.div_duration_f64(transit)) as u64;
-            // An epoch that was quick may only have lacked the work to be slower.
-            if transit <= allowed && window <= fitting.saturating_mul(4) { window.max(fitting) } else { fitting }
+            if transit > allowed {
+                return fitting;
+            }
+            // That is too little where much of the time is any epoch's, so the window creeps on until it has room for one batch
+            // more. And an epoch that was quick may only have lacked the work to be slower.
+            let probing = (window + window / 8).min(work + of_a_batch * 5 / 4);
+            window.min(fitting.saturating_mul(4)).max(fitting).max(probing)
         };
         self.beside_edits = revised(self.beside_edits, self.allowed(true));
         self.of_a_load = revised(self.of_a_load, self.allowed(false));
