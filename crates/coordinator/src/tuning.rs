@@ -18,8 +18,6 @@ pub mod pace {
     pub const PAUSE_PER_SLICE_OF_A_NODE: Duration = Duration::from_micros(1700);
     /// An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
     pub const MAX_PAUSE: Duration = Duration::from_millis(70);
-    /// Against the longest, this takes a fifth off an edit's time, and adds 3% to a search's. See `journal/scale/settings-between-machines.md`.
-    pub const PAUSE_BETWEEN_MACHINES: Duration = Duration::from_millis(40);
     /// A large cluster draws its pause out only while that and an epoch's mean transit take no longer together.
     pub const MAX_PAUSE_AND_TRANSIT: Duration = Duration::from_millis(200);
     /// A pause is drawn out by half for a gateway that is late, but by no more than this, since it may have died.

@@ -46,9 +46,7 @@ pub fn run(settled: Settled) -> Result<()> {
     // Catching SIGXFSZ makes a file size limit an error of the write, like a full disk, instead of sudden death.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
 
-    let cores = std::thread::available_parallelism()?;
-    let threads = settled.threads.unwrap_or(cores);
-    let has_own_cores = threads >= cores && cores.get() > 1;
+    let threads = settled.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let mut runtime = epochal_platform::runtime_within(budget);
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let pool = Arc::new(OnceLock::<Arc<Pool>>::new());
@@ -56,7 +54,7 @@ pub fn run(settled: Settled) -> Result<()> {
     let report = move |bytes| watched.get().map_or((), |pool| pool.observe(bytes));
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget, report))?;
     let drain = Drain::default();
-    let node = runtime.block_on(start(settled, budget, has_own_cores, drain.clone()))?;
+    let node = runtime.block_on(start(settled, budget, drain.clone()))?;
     pool.get_or_init(|| node.pool().clone());
 
     let waiting = signals.handle();
@@ -80,7 +78,6 @@ pub fn run(settled: Settled) -> Result<()> {
 async fn start(
     Settled { config, dir, http, security, snapshots, .. }: Settled,
     budget: usize,
-    has_own_cores: bool,
     drain: Drain,
 ) -> Result<Arc<Node>> {
     let stores = snapshots.load()?;
@@ -88,7 +85,7 @@ async fn start(
     if security.insecure || security.insecure_http {
         warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
     }
-    let host = take_over(&dir, protection.nodes).await?.with_memory(budget).with_own_cores(has_own_cores);
+    let host = take_over(&dir, protection.nodes).await?.with_memory(budget);
     let host = host.with_versions(supported_versions()?);
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),

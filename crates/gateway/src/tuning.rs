@@ -40,10 +40,9 @@ pub mod waves {
     pub const GAP_IN_ROUNDS: u32 = 4;
     /// So many reads in a wave can afford a call to the third member.
     pub const FULL_WAVE: f64 = 6.0;
-    /// Nodes that share a machine run out of CPU first. With a machine each, a search's round trips leave less time to
-    /// wait.
-    pub const MAX_GAP: Duration = Duration::from_millis(5);
-    pub const MAX_GAP_WITH_OWN_CORES: Duration = Duration::from_millis(2);
+    /// With twelve nodes on one machine, 2 ms in place of 5 took a sixth off the median search while cores were spare. Between
+    /// machines, 3 ms in place of 2 saves packets. See journal/request-path/one-request-path.md.
+    pub const MAX_GAP: Duration = Duration::from_millis(3);
     /// The reads of a wave that have not started after this long line up, and so many for each worker start at a time.
     pub const LONG_WAVE: Duration = Duration::from_millis(2);
     pub const STARTS_PER_WORKER: usize = 2;

@@ -6,9 +6,7 @@
 //! Waiting only saves CPU, so it follows how scarce that is. A round tells: it is a few small calls, and takes longer as
 //! tasks wait for cores.
 
-use crate::tuning::waves::{
-    CALM_FETCHES, FULL_WAVE, GAP_IN_ROUNDS, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN,
-};
+use crate::tuning::waves::{CALM_FETCHES, FULL_WAVE, GAP_IN_ROUNDS, GAP_PER_FETCH, MAX_GAP, RATE_SPAN};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -16,7 +14,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) struct Waves {
-    max_gap: Duration,
     /// Since the gap was last worked out.
     reads: AtomicU32,
     state: Mutex<State>,
@@ -48,8 +45,7 @@ struct State {
 }
 
 impl Waves {
-    pub fn new(has_own_cores: bool) -> Arc<Waves> {
-        let max_gap = if has_own_cores { MAX_GAP_WITH_OWN_CORES } else { MAX_GAP };
+    pub fn new() -> Arc<Waves> {
         let now = Instant::now();
         let state = State {
             reads_per_second: 0.0,
@@ -59,7 +55,7 @@ impl Waves {
             wave: Duration::ZERO,
             members: 0,
         };
-        Arc::new(Waves { max_gap, reads: AtomicU32::new(0), state: Mutex::new(state), gathered: Default::default() })
+        Arc::new(Waves { reads: AtomicU32::new(0), state: Mutex::new(state), gathered: Default::default() })
     }
 
     pub fn count_read(&self) {
@@ -75,7 +71,7 @@ impl Waves {
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
         let fetches = state.reads_per_second * partitions as f64;
         let by_scarcity = GAP_IN_ROUNDS * round;
-        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(by_scarcity).min(self.max_gap);
+        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(by_scarcity).min(MAX_GAP);
         state.gap
     }
 
@@ -90,7 +86,7 @@ impl Waves {
     /// Whether each wave has many reads, or as many as it will get.
     pub fn are_full(&self) -> bool {
         let state = self.state.lock();
-        state.gap == self.max_gap || state.reads_per_second * state.gap.as_secs_f64() >= FULL_WAVE
+        state.gap == MAX_GAP || state.reads_per_second * state.gap.as_secs_f64() >= FULL_WAVE
     }
 
     /// Counts a read in the wave whose round began at this time, if that is the latest.
@@ -154,7 +150,7 @@ impl Departure {
 fn quick_rounds_keep_waves_short_and_fetches_wait_only_for_the_rest_of_their_wave() {
     use futures::FutureExt;
     epochal_platform::sim::World::run(0, |_| async {
-        let waves = Waves::new(false);
+        let waves = Waves::new();
         (0..10_000).for_each(|_| waves.count_read());
         assert_eq!(waves.revise_gap(4, Duration::from_micros(300)), Duration::from_micros(1200));
         let [_straggler, first, second] = [1, 2, 2].map(|round| waves.join(Duration::from_secs(round)));
@@ -169,7 +165,7 @@ fn quick_rounds_keep_waves_short_and_fetches_wait_only_for_the_rest_of_their_wav
 #[test]
 fn only_a_busy_gateway_makes_fetches_wait_and_for_no_longer_than_the_gap() {
     epochal_platform::sim::World::run(0, |_| async {
-        let waves = Waves::new(false);
+        let waves = Waves::new();
         let departures_in_a_second = async |reads_per_tick: u32, tick: Duration| {
             let mut departures = std::collections::BTreeSet::new();
             for _ in 0..1000 / tick.as_millis() {
@@ -184,14 +180,14 @@ fn only_a_busy_gateway_makes_fetches_wait_and_for_no_longer_than_the_gap() {
         };
         assert_eq!(departures_in_a_second(1, Duration::from_millis(4)).await, 0);
         departures_in_a_second(2, Duration::from_millis(1)).await;
-        assert!((199..=201).contains(&departures_in_a_second(2, Duration::from_millis(1)).await));
+        assert!((332..=335).contains(&departures_in_a_second(2, Duration::from_millis(1)).await));
     });
 }
 
 #[test]
 fn a_page_outside_a_wave_waits_only_until_a_gap_has_passed_since_the_last_left() {
     epochal_platform::sim::World::run(0, |_| async {
-        let waves = Waves::new(false);
+        let waves = Waves::new();
         (0..10_000).for_each(|_| waves.count_read());
         assert_eq!(waves.revise_gap(4, MAX_GAP), MAX_GAP);
         tokio::time::sleep(MAX_GAP).await;

@@ -80,10 +80,15 @@ pub struct Member {
 impl Member {
     /// Whether another node runs on the same machine, as far as their addresses tell.
     pub fn shares_machine_with(&self, other: &Member) -> bool {
+        Member::are_of_one_machine(&self.address, &other.address)
+    }
+
+    /// Likewise for two addresses.
+    pub fn are_of_one_machine(address: &str, other: &str) -> bool {
         fn host(address: &str) -> &str {
             address.rsplit_once(':').map_or(address, |(host, _port)| host)
         }
-        host(&self.address) == host(&other.address)
+        host(address) == host(other)
     }
 }
 

@@ -30,11 +30,6 @@ pub struct Host {
     pub(crate) process: Arc<dyn Process>,
     pub(crate) dir: Dir,
     pub(crate) memory: usize,
-    // Off until the program finds a worker for each of several cores, as it does without `--threads`. It turns on
-    // spreading, which took the median search from 14.2 ms to 12.9 at 40 million listings
-    // (journal/scale/where-a-search-waits.md), and allows speculative reads (journal/scale/speculative-reads.md). Both spend CPU
-    // that nodes on one machine would take from each other, so it is for a node with a machine to itself.
-    pub(crate) has_own_cores: bool,
     pub(crate) versions: Supported,
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
@@ -73,7 +68,6 @@ impl Host {
             process: Arc::new(RealProcess::new(tls)),
             dir,
             memory: Host::USUAL_MEMORY,
-            has_own_cores: false,
             versions: Supported::BUILD,
             in_background: Default::default(),
             room_for_reading: Semaphore::new(MEBIBYTES_FOR_READING).into(),
@@ -86,16 +80,6 @@ impl Host {
     /// The same host, with a memory budget of so many bytes.
     pub fn with_memory(self, memory: usize) -> Host {
         Host { memory, ..self }
-    }
-
-    /// The same host, told whether it has a worker for every core, and so presumably the machine to itself.
-    pub fn with_own_cores(self, has_own_cores: bool) -> Host {
-        Host { has_own_cores, ..self }
-    }
-
-    /// What it was told by [`with_own_cores`](Self::with_own_cores).
-    pub fn has_own_cores(&self) -> bool {
-        self.has_own_cores
     }
 
     /// The same host, for a process that is to pass for an older build.
@@ -139,11 +123,10 @@ impl Host {
         Task(Some(self.process.spawn(Box::pin(future))))
     }
 
-    /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after
-    /// another, which is cheapest, and so is best where the other cores are not this process's to use.
+    /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after another.
     pub async fn spread(&self) {
         // A process's calls to itself come from many tasks, and so are spread already.
-        let mut yields = self.has_own_cores && !crate::rpc::is_in_own_call();
+        let mut yields = !crate::rpc::is_in_own_call() && self.workers() > 1;
         // Not `yield_now`, which wakes no other worker, and goes on only once this one has nothing else to do.
         poll_fn(|cx| match std::mem::take(&mut yields) {
             true => {

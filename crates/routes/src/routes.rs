@@ -8,7 +8,7 @@ mod stragglers;
 
 use crate::messages::{Fetch, Origin, Refusal, RunStep};
 use crate::tuning::hedging::{HEDGE_COST, LATE_FETCHES_ONE_IN, LATE_STEPS_ONE_IN, ROUNDS_FOR_THE_BUSY, SHUN};
-use crate::tuning::routing::{TRIED_BETWEEN_MACHINES_ONE_IN, TRIED_ONE_IN};
+use crate::tuning::routing::TRIED_ONE_IN;
 use delays::Delays;
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
@@ -334,18 +334,12 @@ impl Routes {
         }
     }
 
-    /// Where nodes share a machine, a late reply means that no core was free, and a second copy would find none either.
     fn stragglers<R: Request>(&self) -> Option<&Stragglers> {
         match R::METHOD {
-            Fetch::METHOD if self.host.has_own_cores() => Some(&self.late_fetches),
-            RunStep::METHOD if self.watches_steps() => Some(&self.late_steps),
+            Fetch::METHOD => Some(&self.late_fetches),
+            RunStep::METHOD => Some(&self.late_steps),
             _ => None,
         }
-    }
-
-    /// Whether steps have heartbeats, so that one which is stuck on another machine is soon found out.
-    pub fn watches_steps(&self) -> bool {
-        self.host.has_own_cores()
     }
 
     /// Takes note of replicas that were asked before the one that answered.
@@ -454,12 +448,10 @@ impl Routes {
         // The lot is a hash of the time, so that a page's calls to one node stay together.
         let lot = (self.host.now().as_millis() as u32).wrapping_mul(0x9E37_79B9);
         let other = 1 + (lot >> 16) as usize % (replicas.len() - 1);
-        let is_apart = self.host.has_own_cores();
-        let tried_one_in = if is_apart { TRIED_BETWEEN_MACHINES_ONE_IN } else { TRIED_ONE_IN };
         let is_in_share =
             || f64::from(!lot) < f64::from(u32::MAX) * self.delays.share_to_move(set, first, replicas[other]);
-        if lot > u32::MAX / tried_one_in
-            && (self.delays.is_far_slower(first, replicas[other]) || is_apart && is_in_share())
+        if lot > u32::MAX / TRIED_ONE_IN
+            && (self.delays.is_far_slower(first, replicas[other]) || is_in_share())
             && self.doubt(roster, set, replicas[other]).is_none()
         {
             replicas.swap(0, other);
@@ -478,7 +470,7 @@ impl Routes {
 
     fn note_delay(&self, set: ReplicaSet, node: NodeId, delay: Duration, now: Instant) {
         self.delays.observe(node, delay, now);
-        if self.host.has_own_cores() && !self.rpc.is_me(self.coordinator.roster().peer(node)) {
+        if !self.rpc.is_me(self.coordinator.roster().peer(node)) {
             self.delays.count_as_usual(set, delay);
         }
     }

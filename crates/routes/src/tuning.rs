@@ -32,11 +32,9 @@ pub mod routing {
     /// A call that waited for a frozen node says little of the next.
     pub const MAX_DELAY: Duration = Duration::from_millis(20);
     pub const DELAY_KEPT: Duration = Duration::from_secs(10);
-    /// One call in so many still goes to it, to see if it has recovered. That is too few to set the p99.
-    pub const TRIED_ONE_IN: u32 = 256;
-    /// Between machines more do, since one that is late soon has a second copy.
-    pub const TRIED_BETWEEN_MACHINES_ONE_IN: u32 = 32;
-    /// There, a node loses calls once its delay exceeds the usual one by a margin, and all of them at so many margins. The
+    /// One call in so many still goes to it, to see if it has recovered. One that is late soon has a second copy.
+    pub const TRIED_ONE_IN: u32 = 32;
+    /// A node loses calls once its delay exceeds the usual one by a margin, and all of them at so many margins. The
     /// margin is this part of the usual delay, and at least so long.
     pub const MARGINS_TO_LOSE_ALL: f64 = 3.0;
     pub const MARGINS_IN_A_DELAY: u32 = 4;

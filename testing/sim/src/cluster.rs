@@ -183,8 +183,7 @@ impl Cluster {
         let build = self.state.lock().builds.get(&node).copied();
         let host = machine.boot().with_versions(build.unwrap_or(self.shape.versions));
         let host = host.with_memory(self.shape.memory.unwrap_or(Host::USUAL_MEMORY));
-        let has_own_cores = host.random().is_multiple_of(2) || self.shape.has_own_cores;
-        let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default(), seeds: self.seeds() };
+        let process = Process { host, node: Arc::default(), seeds: self.seeds() };
         let Process { host, node, .. } = process.clone();
         let start = async move {
             match Node::start(&host, config).await {

@@ -19,8 +19,6 @@ pub struct Shape {
     groups: Count,
     /// Of the build that the nodes begin with.
     pub(crate) versions: Supported,
-    /// Otherwise each process is told at random whether it has its machine to itself.
-    pub(crate) has_own_cores: bool,
     /// Each node's budget, if the story is about that.
     pub(crate) memory: Option<usize>,
     pub(crate) has_varied_titles: bool,
@@ -64,7 +62,6 @@ impl Shape {
             partitions: Count::Fixed,
             groups: Count::Fixed,
             versions: Supported::BUILD,
-            has_own_cores: false,
             memory: None,
             has_varied_titles: false,
             has_scripts: false,
@@ -77,11 +74,6 @@ impl Shape {
     /// With this many partitions and as many groups, whatever the number of nodes.
     pub fn with_sets(self, sets: usize) -> Shape {
         Shape { sets: Some(sets), ..self }
-    }
-
-    /// Every process knows that it has its machine to itself.
-    pub fn with_own_cores(self) -> Shape {
-        Shape { has_own_cores: true, ..self }
     }
 
     /// Every node has a budget of so many bytes. No limit is shrunk then, so that all are in their real proportions.

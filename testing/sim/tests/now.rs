@@ -18,8 +18,7 @@ const MAX_STOP: Duration = Duration::from_millis(100);
 
 fn play(story: impl AsyncFn(&Simulation)) {
     for seed in 0..4 {
-        let shape = Shape::new(["g c dt"; 3]);
-        Simulation::run(seed, if seed % 2 == 0 { shape } else { shape.with_own_cores() }, &story);
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), &story);
     }
 }
 

@@ -17,7 +17,7 @@ const SEEDS: u64 = 4;
 /// Runs a story while every gateway is kept busy with reads, and the first with writes too. Gives the guesses of all.
 fn while_busy(seed: u64, story: impl AsyncFn(&Simulation)) -> Guesses {
     let mut sum = Guesses::default();
-    Simulation::run(seed, Shape::new(["g c dt"; 3]).with_sets(2).with_own_cores(), async |simulation| {
+    Simulation::run(seed, Shape::new(["g c dt"; 3]).with_sets(2), async |simulation| {
         // Fast enough to speculate on, and slow enough for that to be worth it.
         let cluster = &simulation.cluster;
         let distance = cluster.impose(&MEMBERS, &[SlowNetwork(Duration::from_micros(500))]);

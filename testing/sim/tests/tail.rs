@@ -51,7 +51,7 @@ struct Outcome {
 
 fn play(seed: u64, trouble: Trouble) -> Outcome {
     let mut outcome = None;
-    let shape = Shape::new(["gct gt gt gt d d"; 3]).with_own_cores().with_memory(8 << 30);
+    let shape = Shape::new(["gct gt gt gt d d"; 3]).with_memory(8 << 30);
     Simulation::run(seed, shape, async |simulation @ Simulation { cluster, .. }| {
         let nodes = cluster.shape.except(&[]);
         let leader = cluster.leader(0).await.unwrap();
@@ -243,7 +243,7 @@ fn a_long_pass_runs_on_all_three_replicas_and_on_two_while_one_is_frozen() {
         nodes.iter().filter(|node| node.member.roles.terms).map(|node| node.calls_served.unwrap()).collect()
     }
 
-    Simulation::run(0, Shape::new(["gcd t"; 3]).with_own_cores(), async |Simulation { cluster, .. }| {
+    Simulation::run(0, Shape::new(["gcd t"; 3]), async |Simulation { cluster, .. }| {
         cluster.run_on(0, load).unwrap().await.unwrap();
         let before = cluster.run_on(0, calls_to_term_nodes).unwrap().await.unwrap();
         cluster.run_on(0, count).unwrap().await.unwrap();

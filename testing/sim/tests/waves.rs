@@ -149,7 +149,7 @@ fn a_page_does_not_wait_for_a_document_node_that_stalls_for_a_moment() {
 
     for seed in 0..3 {
         // With real limits, so that the document node is not the gateway's relay.
-        let shape = Shape::new(["g c d t"; 3]).with_sets(2).with_own_cores().with_memory(8 << 30);
+        let shape = Shape::new(["g c d t"; 3]).with_sets(2).with_memory(8 << 30);
         Simulation::run(seed, shape, async |Simulation { cluster, .. }| {
             let create = |gateway: Gateway| async move { create_documents(&gateway, 0).await };
             cluster.run_on(GATEWAY, create).unwrap().await.unwrap();

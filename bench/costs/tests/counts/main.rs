@@ -56,7 +56,7 @@ fn searches_and_edits_take_no_more_than_is_on_record() {
 fn count(market: &Market, seed: u64) -> Counts {
     let mut counts = Counts::new();
     // No step or fetch is for its own node, so all their bytes are sent.
-    let shape = Shape::new(["gc d t t"; 3]).with_sets(2).with_own_cores().with_memory(Host::USUAL_MEMORY);
+    let shape = Shape::new(["gc d t t"; 3]).with_sets(2).with_memory(Host::USUAL_MEMORY);
     Simulation::run(seed, shape, async |Simulation { cluster, .. }| {
         let definition = format!(r#"{{"mappings":{}}}"#, wire::MAPPINGS);
         offer(cluster, Method::PUT, "/shop", vec![definition], 1).await;

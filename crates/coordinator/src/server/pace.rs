@@ -8,8 +8,8 @@
 use super::haste::Haste;
 use crate::tuning::pace::{
     BUSY_RATE, BUSY_RATE_IF_CROWDED, HASTY_PAUSES_IN_A_TRANSIT, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE,
-    MAX_PAUSE_AND_TRANSIT, MAX_TRANSIT_FOR_HASTE, MAX_WRITES_FOR_HASTE, MIN_PAUSE, MIN_RATE_FOR_HASTE,
-    PAUSE_BETWEEN_MACHINES, PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+    MAX_PAUSE_AND_TRANSIT, MAX_TRANSIT_FOR_HASTE, MAX_WRITES_FOR_HASTE, MIN_PAUSE, MIN_RATE_FOR_HASTE, PAUSE_PER_PAIR,
+    PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
 };
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
@@ -113,13 +113,6 @@ impl Load {
         let for_load = for_load.max(for_slices.mul_f64(share_of(BUSY_RATE)));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
     }
-
-    /// Where each node has a machine, the cores grow with the messages, and much of an epoch's transit is the network's.
-    /// So many writers need not wait as long.
-    pub fn pause_between_machines(&self, transit: Duration, size: ClusterSize) -> Duration {
-        let enough = PAUSE_BETWEEN_MACHINES.max(transit / 2).max(size.pause_for_a_node());
-        self.pause(transit, size).min(if self.requests < BUSY_RATE_IF_CROWDED { MAX_PAUSE } else { enough })
-    }
 }
 
 #[cfg(test)]
@@ -169,16 +162,6 @@ mod tests {
             let longest = longest_epoch_of_a_surge(capacity);
             assert!((0.15..0.4).contains(&longest), "{longest} s at {capacity}");
         }
-    }
-
-    #[test]
-    fn many_machines_have_short_epochs_unless_those_are_slow_or_each_node_stages_many_slices() {
-        let pause = |transit, slices| {
-            let size = ClusterSize { data_nodes: 54, partitions: 5, slices };
-            let load = Load { requests: 6000.0, ..Load::default() };
-            load.pause_between_machines(Duration::from_millis(transit), size).as_millis()
-        };
-        assert_eq!([pause(60, 36 * 5), pause(120, 36 * 5), pause(60, 54 * 18)], [40, 60, 70]);
     }
 
     #[test]

@@ -206,8 +206,7 @@ impl Sealer {
             let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
             let contestants = Vec::from_iter(proposals.iter().map(|it| self.contests.lock().observe(it, now)));
             let transit = self.accounts.lock().transit_for_pause(*self.transit.lock(), now);
-            let pause = if self.host.has_own_cores() { Load::pause_between_machines } else { Load::pause };
-            let pause = pause(&load, transit, cluster_size);
+            let pause = load.pause(transit, cluster_size);
             let pause = pause.max(load.pause_while_edits_have_room(*self.whole_transit.lock(), cluster_size));
             let is_hasty = load.is_hasty(transit);
             *self.is_hasty.lock() = is_hasty;

@@ -76,6 +76,8 @@ pub(crate) struct Watermarks {
     wanted: Notify,
     latest: watch::Sender<Latest>,
     mean_round: Mutex<Duration>,
+    /// Whether the last round had to leave this machine.
+    crosses_network: AtomicBool,
     right_guesses: AtomicU64,
     wrong_guesses: AtomicU64,
 }
@@ -178,10 +180,11 @@ impl Watermarks {
             shunned: Default::default(),
             awaited: AtomicU64::default(),
             rounds_begun: Default::default(),
-            waves: Waves::new(host.has_own_cores()),
+            waves: Waves::new(),
             wanted: Default::default(),
             latest: Default::default(),
             mean_round: Mutex::default(),
+            crosses_network: AtomicBool::new(false),
             right_guesses: AtomicU64::new(0),
             wrong_guesses: AtomicU64::new(0),
         });

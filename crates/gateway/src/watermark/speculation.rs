@@ -11,7 +11,7 @@
 
 use super::{Arrival, MIN_TICKS_UNTIL_CUT_OFF, View, Watermarks};
 use epochal_coordinator::MAX_NOTICE;
-use epochal_model::Epoch;
+use epochal_model::{Epoch, Member};
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub struct Guesses {
 
 impl Watermarks {
     pub(super) fn observe_round(&self, took: Duration) {
+        let is_near = |member| Member::are_of_one_machine(self.rpc.resolve(member).address(), self.rpc.address());
+        self.crosses_network.store(!self.coordinator.members().iter().all(is_near), Relaxed);
         // One that waited for a frozen member says nothing of the next.
         let took = took.min(*ROUNDS_WORTH_HIDING.end() * 2);
         let mut mean = self.mean_round.lock();
@@ -56,8 +58,8 @@ impl Watermarks {
     /// journal/scale/speculative-reads.md.
     pub(super) fn speculates(&self) -> bool {
         let round = *self.mean_round.lock();
-        // Where nodes share a machine, reads that set out one by one would cost the CPU that waves are there to save.
-        self.host.has_own_cores()
+        // A round within one machine is slow only for want of cores, and the notice would then cost edits a quarter for little.
+        self.crosses_network.load(Relaxed)
             && ROUNDS_WORTH_HIDING.contains(&round)
             && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64
     }

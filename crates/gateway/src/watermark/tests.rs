@@ -71,7 +71,7 @@ fn an_answer_that_outlives_its_round_brings_the_roster_with_the_catalog() {
 fn a_round_that_overtakes_another_gives_no_epoch_with_an_older_catalog() {
     const MILLISECOND: Duration = Duration::from_millis(1);
     World::run(0, async |world| {
-        let host = world.machine("all").boot().with_own_cores(true);
+        let (host, of_members) = (world.machine("gateway").boot(), world.machine("all").boot());
         let process = host.clone();
         let test = async move {
             let (seeds, began) = (["all:1", "all:2", "all:3"].map(String::from), Instant::now());
@@ -83,12 +83,12 @@ fn a_round_that_overtakes_another_gives_no_epoch_with_an_older_catalog() {
             };
             let mut members = Vec::new();
             for (seat, seed) in seeds.iter().enumerate() {
-                let (member, dice) = (Rpc::bind(&process, seed, seed).await.unwrap(), process.clone());
+                let (member, dice) = (Rpc::bind(&of_members, seed, seed).await.unwrap(), process.clone());
                 member.introduce_as(seed, Some(seat), seeds.len());
                 member.serve(move |_: ReadWatermark| sleep((dice.random() % 16) as u32 * MILLISECOND).map(present));
                 members.push(member);
             }
-            let rpc = Rpc::bind(&process, "all:4", "all:4").await.unwrap();
+            let rpc = Rpc::bind(&process, "gateway:1", "gateway:1").await.unwrap();
             rpc.introduce_as("gateway", None, seeds.len());
             let coordinator = Client::new(&rpc, &seeds);
             coordinator.admit();

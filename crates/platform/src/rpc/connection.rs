@@ -82,10 +82,6 @@ impl Outbox {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
-    }
-
     /// Whether a frame of `len` bytes fits. Any frame fits if none is waiting.
     pub fn has_room(&self, len: usize) -> bool {
         let queue = self.0.lock();
@@ -235,7 +231,7 @@ async fn large_and_small_frames_leave_in_the_order_in_which_they_were_queued() {
     let frames =
         [(1, 10), (2, 5 << 20), (3, 2 << 20), (4, 10), (5, 2 << 20), (6, 10)].map(|(byte, len)| vec![byte; len]);
     frames.iter().for_each(|frame| outbox.push_or_take(&mut frame.clone()));
-    while !outbox.is_empty() || !connection.sending.is_empty() {
+    while !outbox.0.lock().is_empty() || !connection.sending.is_empty() {
         connection.flush(&mut Context::from_waker(Waker::noop()), &outbox).unwrap();
     }
     drop(connection);

@@ -211,7 +211,7 @@ impl Link {
                             lanes.for_each(|lane| lane.doubt(failed_at, started.elapsed()));
                         }
                         *link.connected_at.lock() = Some(Instant::now());
-                        let Err(error) = link.exchange(Connection::new(stream), !rpc.0.host.has_own_cores()).await;
+                        let Err(error) = link.exchange(Connection::new(stream)).await;
                         *link.connected_at.lock() = None;
                         // On a congested link, two lanes could otherwise end each other for ever.
                         failed_at = (error.kind() != OUTLIVED).then(Instant::now);
@@ -272,10 +272,9 @@ impl Link {
         Ok((stream, met))
     }
 
-    async fn exchange(&self, mut connection: Connection, shares_cores: bool) -> io::Result<Infallible> {
+    async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
         let mut watchdog =
             Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0, is_doubted: false };
-        let mut is_yielding = false;
         poll_fn(|cx| {
             self.outbox.mark_awake();
             while let Poll::Ready(bytes) = connection.poll_receive(cx)? {
@@ -284,12 +283,6 @@ impl Link {
                 while let Some((header, body)) = connection.next_frame()? {
                     self.deliver(header, body)?;
                 }
-            }
-            // Where nodes share cores, the tasks that are ready to run go first, once, so that their calls share the write.
-            is_yielding = shares_cores && !is_yielding && !self.outbox.is_empty();
-            if is_yielding {
-                cx.waker().wake_by_ref();
-                return Poll::Pending;
             }
             connection.flush(cx, &self.outbox)?;
             // After the flush, since from there on any new call that matters to its timer wakes this task.

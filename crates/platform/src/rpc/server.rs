@@ -4,9 +4,8 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::pin;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use epochal_compat::ClusterVersion;
@@ -137,14 +136,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
     let mut connection = Connection::new(stream);
     let outbox = Arc::new(Outbox::default());
     let mut progress_sent = host.now();
-    let mut is_yielding = false;
     poll_fn(|cx| {
-        // A reply has woken this task. The handlers that are ready to run go first, once, so that theirs share the write.
-        // Between machines few do, and one may be a long step.
-        is_yielding = !host.has_own_cores() && !is_yielding && !outbox.is_empty();
-        if is_yielding {
-            ready!(pin!(tokio::task::yield_now()).poll(cx));
-        }
         // The cluster version may have risen since the hello.
         frame::check_overlap(rpc.versions(), versions)?;
         // The last poll's handlers may have used up the task's budget before it could write.

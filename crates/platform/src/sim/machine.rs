@@ -129,7 +129,6 @@ impl Machine {
             process,
             dir,
             memory: Host::USUAL_MEMORY,
-            has_own_cores: false,
             versions: epochal_compat::Supported::BUILD,
             in_background: Default::default(),
             room_for_reading: tokio::sync::Semaphore::new(crate::host::MEBIBYTES_FOR_READING).into(),

@@ -58,7 +58,7 @@ pub(crate) async fn run_step(
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
-        heartbeat: (routes.watches_steps() && !request.is_long).then(|| Heartbeat::new(arrived)),
+        heartbeat: (!request.is_long).then(|| Heartbeat::new(arrived)),
         ranges: AtomicUsize::new(0),
         state: Mutex::new(State::new(admitted, arrived)),
     };

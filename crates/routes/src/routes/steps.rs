@@ -47,8 +47,7 @@ impl Routes {
                     let now = Instant::now();
                     let in_transit = (now - by.asked).saturating_sub(timing.total());
                     self.hedge_delay.observe(in_transit);
-                    // On a shared machine, a line is as long at any other node a moment later.
-                    let in_line = if self.host.has_own_cores() { timing.line_for_a_turn() } else { Duration::ZERO };
+                    let in_line = timing.line_for_a_turn();
                     self.note_delay(set, by.node, in_transit + timing.of(Phase::Epoch) + in_line, now);
                     timing.add(Phase::Retries, by.asked - began);
                     return Some(StepReply { answer, timing: timing.fill(Phase::Network, now - began), work });
