@@ -156,6 +156,19 @@ impl Host {
         self.run(Priority::Low, move || (job(), running).0).await
     }
 
+    /// Like [`Host::background`], for seconds of computing that nothing waits for. It gets only the cores that are spare, and may lose
+    /// its own for long at any moment, so it must hold no lock that requests need. It must end once it [is starved](Host::is_starved).
+    pub async fn on_spare_cores<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let running = self.in_background.subscribe();
+        self.run(Priority::Idle, move || (job(), running).0).await
+    }
+
+    /// From inside a job [on spare cores](Host::on_spare_cores), whether there are too few of those. If it is begun again, it
+    /// then gets the share of any other background job.
+    pub fn is_starved(&self) -> bool {
+        self.process.is_starved()
+    }
+
     /// Like [`Host::background`], for a job that holds so many bytes of a file in memory. All of a node's replicas may
     /// have one at the same moment, so those of a mebibyte or more wait for room.
     pub async fn background_reading<T: Send + 'static>(

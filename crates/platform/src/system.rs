@@ -21,6 +21,8 @@ pub(crate) trait Process: Send + Sync {
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>);
     /// Holds up the job that calls it.
     fn rest(&self, time: Duration);
+    /// See [`Host::is_starved`](crate::Host::is_starved).
+    fn is_starved(&self) -> bool;
     /// Hears of a panic that was caught so that the process could carry on.
     fn caught_panic(&self, panic: Box<dyn Any + Send>);
     /// See [`Host::fail_point`](crate::Host::fail_point).
@@ -55,6 +57,8 @@ pub(crate) enum Priority {
     Normal,
     Reduced,
     Low,
+    /// Only on cores that nothing else wants.
+    Idle,
     /// Normal, for long work.
     Steady,
 }

@@ -1,7 +1,8 @@
-//! Spreads a flush or a merge out over time.
+//! What a flush or a merge does between its buffers.
 //!
 //! At full speed a job takes a whole core for seconds, and whenever a few of them coincide on a machine, searches queue.
-//! So a job rests between its buffers, in proportion to the time that it has worked, unless it is falling behind.
+//! So a flush rests, in proportion to the time that it has worked, unless it is falling behind. A merge runs on spare cores
+//! instead, and stops if there are too few.
 
 use epochal_platform::Host;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,6 +24,9 @@ pub struct Breaks<'a> {
 }
 
 impl<'a> Breaks<'a> {
+    /// The kind of error of a job that [is starved](Host::is_starved), and is to be begun again.
+    pub const STARVED: io::ErrorKind = io::ErrorKind::ResourceBusy;
+
     pub fn new(host: &'a Host, closed: &'a AtomicBool, leisure: &'a dyn Fn() -> u32) -> Breaks<'a> {
         Breaks { host, closed, leisure, find_room: &|_| Ok(()), resumed: Cell::new(host.now()) }
     }
@@ -36,8 +40,11 @@ impl<'a> Breaks<'a> {
         (self.find_room)(bytes as u64)
     }
 
-    /// Fails if the store may no longer write.
+    /// Fails if the store may no longer write, or with [`Breaks::STARVED`].
     pub fn take(&self) -> io::Result<()> {
+        if self.host.is_starved() {
+            return Err(Breaks::STARVED.into());
+        }
         let worked = self.host.now().saturating_sub(self.resumed.get());
         if worked >= MIN_WORK {
             let rest = (worked * (self.leisure)()).min(MAX_REST);

@@ -35,8 +35,8 @@ pub mod merging {
     /// A table may always have so many more segments than merges could bring it down to, or each flush would be merged
     /// at once.
     pub const YOUNG_SEGMENTS: usize = 4;
-    /// Merges rest less for each segment beyond so many more than are wanted.
-    pub const SPARE_SEGMENTS: usize = 2;
+    /// A merge no longer waits for spare cores once there are so many more than are wanted.
+    pub const SPARE_SEGMENTS: usize = 4;
     /// To rewrite a segment that a pin keeps frees nothing, and takes as much disk again. So under a pin of this age, its
     /// dead rows count for so much.
     pub const LONG_PIN: std::time::Duration = std::time::Duration::from_secs(60);

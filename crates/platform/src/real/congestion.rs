@@ -35,12 +35,19 @@ pub(super) fn time_on_the_disk(sync: impl FnOnce() -> io::Result<()>) -> io::Res
     Ok(began.elapsed().saturating_sub(waited.unwrap_or_default()))
 }
 
-/// For how long in all this thread has been ready to run, if the system tells.
 fn time_without_a_core() -> Option<Duration> {
+    scheduling_times().map(|(_, waited)| waited)
+}
+
+/// For how long in all this thread has run, and for how long it has been ready to, if the system tells.
+pub(super) fn scheduling_times() -> Option<(Duration, Duration)> {
     thread_local!(static COUNTS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok());
     let mut line = [0; 64];
     let len = COUNTS.with(|counts| counts.as_ref()?.read_at(&mut line, 0).ok())?;
-    str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    // A kernel that does not count gives zeros, also for the thread's turns on a core.
+    let mut counts = str::from_utf8(&line[..len]).ok()?.split_whitespace().map(|count| count.parse().ok());
+    let (ran, waited, turns) = (counts.next()??, counts.next()??, counts.next()??);
+    (turns > 0).then(|| (Duration::from_nanos(ran), Duration::from_nanos(waited)))
 }
 
 pub(super) struct Congestion {

@@ -11,6 +11,7 @@ mod parallel;
 mod privacy;
 mod process;
 mod reaper;
+mod spare_cores;
 mod threads;
 mod turns;
 mod writeback;

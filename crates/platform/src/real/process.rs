@@ -18,6 +18,7 @@ use tokio::task::AbortHandle;
 
 use super::names::Names;
 use super::parallel::Pool;
+use super::spare_cores;
 use super::threads::JOBS;
 use crate::system::{Listener, Priority, Process, Stream};
 use crate::tls::Tls;
@@ -92,12 +93,15 @@ impl Process for RealProcess {
         match priority {
             Priority::Normal | Priority::Steady => start_at_normal_priority(runtime.clone(), job),
             Priority::Reduced => drop(REDUCED.spawn_blocking(job)),
-            Priority::Low => {
+            Priority::Low | Priority::Idle => {
                 let slot = Arc::new(Mutex::new(Some(job)));
                 let run = move || slot.lock().take().map_or((), |job| job());
                 let fallback = run.clone();
                 let started = thread::Builder::new().name("background".into()).spawn(move || {
                     lower_thread_priority();
+                    if matches!(priority, Priority::Idle) {
+                        spare_cores::confine();
+                    }
                     run();
                 });
                 if let Err(error) = started {
@@ -121,6 +125,10 @@ impl Process for RealProcess {
     }
 
     fn run_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        // Threads that it started would inherit its policy, and others would then wait for them.
+        if spare_cores::is_confined() {
+            return (0..count).for_each(job);
+        }
         let start = || Some(self.parallelism() - 1).filter(|&others| others > 0).and_then(Pool::new);
         match self.pools[usize::from(IS_LOWERED.get())].get_or_init(start) {
             Some(pool) => pool.run(count, job),
@@ -130,6 +138,10 @@ impl Process for RealProcess {
 
     fn rest(&self, time: Duration) {
         thread::sleep(time);
+    }
+
+    fn is_starved(&self) -> bool {
+        spare_cores::is_starved()
     }
 
     fn caught_panic(&self, _: Box<dyn Any + Send>) {

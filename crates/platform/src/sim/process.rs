@@ -166,7 +166,7 @@ impl Process for SimProcess {
         let slowness = self.hardware.drive.lock().delay / 2;
         let work = match priority {
             Priority::Normal | Priority::Reduced => fate.latency(),
-            Priority::Low | Priority::Steady => fate.millis(50),
+            Priority::Low | Priority::Idle | Priority::Steady => fate.millis(50),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);
         self.spawn(Box::pin(async move {
@@ -177,6 +177,10 @@ impl Process for SimProcess {
 
     /// A job runs all at once, after a delay that stands for all the time that it takes.
     fn rest(&self, _: Duration) {}
+
+    fn is_starved(&self) -> bool {
+        false
+    }
 
     fn caught_panic(&self, panic: Box<dyn Any + Send>) {
         if !panic.is::<Mishap>() {

@@ -10,7 +10,7 @@ use crate::tuning::merging::{
 };
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
-use epochal_platform::paging::{MemoryUse, is_memory_crowded, is_memory_tight, release};
+use epochal_platform::paging::{is_memory_crowded, is_memory_tight, release};
 use epochal_segment::Breaks;
 use epochal_segment::deletes::{Handover, RowSet};
 use epochal_segment::{self as segment, Input, Segment, Style};
@@ -29,8 +29,8 @@ pub(super) struct Claim {
     store: Arc<Shared>,
     index: IndexId,
     sources: Vec<Settled>,
-    /// What the policy allows their table.
-    max_segments: usize,
+    /// Whether their table has far more segments than the policy allows, so that the merge cannot wait for spare cores.
+    pub is_behind: bool,
     /// Whether another merge of their table is under way.
     is_beside: bool,
     /// See [`warming`](super::warming). It is decided as the merge begins.
@@ -67,7 +67,7 @@ impl Claim {
                 store: store.clone(),
                 index,
                 sources,
-                max_segments: policy.max_segments(&table),
+                is_behind: policy.is_behind(&table),
                 is_beside: table.iter().any(|candidate| candidate.claimed),
                 is_cold: false,
             });
@@ -78,7 +78,7 @@ impl Claim {
     /// A merge that the policy has not chosen.
     pub(super) fn of(store: &Arc<Shared>, index: IndexId, sources: Vec<Settled>) -> Claim {
         store.maintenance.claimed.lock().extend(sources.iter().map(|source| source.segment.id));
-        Claim { store: store.clone(), index, sources, max_segments: 0, is_beside: false, is_cold: false }
+        Claim { store: store.clone(), index, sources, is_behind: false, is_beside: false, is_cold: false }
     }
 
     /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
@@ -196,7 +196,7 @@ impl Shared {
         self.dir.limit(MIN_LEAN_BYTES) as u64
     }
 
-    /// Stops at the first merge that the disk has no room for.
+    /// Stops at the first merge that the disk has no room for, or that is starved.
     pub(super) fn merge_all(&self, batch: Vec<Claim>) -> io::Result<Vec<Merged>> {
         let mut merged = Vec::new();
         for mut claim in batch {
@@ -209,6 +209,7 @@ impl Shared {
                     claim.note_overrun(bytes as f64 / expected);
                     break;
                 }
+                (Err(error), _) if error.kind() == Breaks::STARVED && !merged.is_empty() => break,
                 (outcome, _) => merged.push((claim, outcome?)),
             }
         }
@@ -217,11 +218,7 @@ impl Shared {
 
     fn merge(&self, claim: &mut Claim, find_room: &dyn Fn(u64) -> io::Result<()>) -> io::Result<Arc<Segment>> {
         claim.is_cold = self.options.searched && claim.is_large() && self.lacks_memory_for_merges();
-        let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
-        // The sooner it ends, the sooner its sources leave memory. At the usual pace, garbage would come faster than it goes.
-        let haste = u32::from(claim.crowds_memory() && !MemoryUse::now().is_outgrown());
-        let leisure = || self.policy().leisure_with(segments(), claim.max_segments).saturating_sub(haste);
-        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure).asking_for_room(find_room);
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &|| 0).asking_for_room(find_room);
         let inputs = claim.sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,
             format: segment.rows.format,

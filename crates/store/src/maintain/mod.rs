@@ -51,10 +51,14 @@ const MIN_LARGE_JOB_BYTES: usize = 2 << 20;
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
 type Lane = Arc<tokio::sync::Mutex<()>>;
 
-/// Whether applying waits for a job, once that falls far enough behind. If so, it must not have a lower priority.
-enum Awaited {
-    Yes,
-    No,
+/// How far a job gives way to requests.
+enum Urgency {
+    /// Applying waits for it, once it falls far enough behind. So it must not have a lower priority.
+    Awaited,
+    /// It gets a small share of a busy core.
+    Behind,
+    /// It gets only spare cores.
+    Ordinary,
 }
 
 pub struct Maintenance {
@@ -142,7 +146,7 @@ impl Store {
             let turns = |store: &Shared, generation: &Option<Generation>| {
                 store.is_large(generation.as_ref()?.bytes).then(|| store.commons.large_flushes.clone())
             };
-            let written = self.write(lane, next, turns, Awaited::Yes, write).await?;
+            let written = self.write(lane, next, turns, |_| Urgency::Awaited, write).await?;
             self.commit(written, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
@@ -160,8 +164,20 @@ impl Store {
                 }
                 store.is_large(batch.iter().map(Claim::memory).max()?).then(|| large_merges.clone())
             };
-            let (merged, guard) =
-                self.write(lane, || Claim::next(&self.0), turns, Awaited::No, Shared::merge_all).await?;
+            let urgency = |batch: &Vec<Claim>| match batch.iter().any(|claim| claim.is_behind) {
+                true => Urgency::Behind,
+                false => Urgency::Ordinary,
+            };
+            let (merged, guard) = match self
+                .write(lane, || Claim::next(&self.0), turns, urgency, Shared::merge_all)
+                .await
+            {
+                Err(error) if error.kind() == Breaks::STARVED => {
+                    tracing::info!("a merge has found too few spare cores, and begins again with a share of its own");
+                    continue;
+                }
+                written => written?,
+            };
             if merged.is_empty() {
                 drop(guard);
                 self.0.changed.send_replace(());
@@ -194,7 +210,7 @@ impl Store {
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
         turns: fn(&Shared, &Job) -> Option<Arc<Semaphore>>,
-        awaited: Awaited,
+        urgency: fn(&Job) -> Urgency,
         write: fn(&Shared, Job) -> io::Result<Written>,
     ) -> io::Result<(Written, OwnedMutexGuard<()>)> {
         let guard = lane.clone().lock_owned().await;
@@ -204,15 +220,16 @@ impl Store {
             None => None,
         };
         check_open(&self.0.maintenance.closed)?;
-        let store = self.0.clone();
+        let (store, urgency) = (self.0.clone(), urgency(&job));
         let write = move || {
             let _turn = turn;
             (store.read(|| write(&store, job)), guard)
         };
         let host = &self.0.host;
-        let (written, guard) = match awaited {
-            Awaited::Yes => host.steadily(write).await,
-            Awaited::No => host.background(write).await,
+        let (written, guard) = match urgency {
+            Urgency::Awaited => host.steadily(write).await,
+            Urgency::Behind => host.background(write).await,
+            Urgency::Ordinary => host.on_spare_cores(write).await,
         };
         Ok((written??, guard))
     }
@@ -246,7 +263,7 @@ impl Shared {
     ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
         let built = segment::build(&self.dir, id, inputs, relative, style, is_cold, breaks);
-        if built.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+        if built.as_ref().is_err_and(|error| matches!(error.kind(), io::ErrorKind::StorageFull | Breaks::STARVED)) {
             // The second file may not have been begun. Whatever is left goes when the store is next opened.
             segment::file_names(id).iter().for_each(|name| _ = self.dir.remove(name));
         }

@@ -21,7 +21,7 @@ const MAX_ROWS: u64 = 1 << 31;
 /// How eagerly a store merges.
 pub struct Policy {
     max_segments: usize,
-    /// Up to so many, there is no hurry: one merge runs at a time, and takes its rests.
+    /// Up to so many, there is no hurry: one merge runs at a time, on spare cores.
     tolerated_segments: usize,
     /// It may always have so many more than merges could bring it down to, or each flush would be merged at once.
     young_segments: usize,
@@ -33,7 +33,7 @@ pub struct Policy {
     /// is plenty, since no segment is ever split.
     share_of_memory: f64,
     memory: MemoryUse,
-    /// How many times as long as they work its jobs rest, while they keep up.
+    /// How many times as long as they work its flushes rest, while they keep up.
     pub leisure: u32,
 }
 
@@ -115,12 +115,10 @@ impl Policy {
         bytes > MAX_BESIDE * self.share_of_memory * self.memory.total_bytes as f64
     }
 
-    /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
-    pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
-        self.leisure.saturating_sub(
-            segments.saturating_sub(max_segments.max(self.max_segments).max(self.tolerated_segments) + SPARE_SEGMENTS)
-                as u32,
-        )
+    /// Whether merges are not keeping up with a table's flushes.
+    pub fn is_behind(&self, table: &[Candidate]) -> bool {
+        let allowed = self.max_segments(table).max(self.max_segments).max(self.tolerated_segments);
+        table.iter().filter(|segment| !segment.claimed).count() > allowed + SPARE_SEGMENTS
     }
 
     /// How many segments a table may have before some are merged.
@@ -308,15 +306,12 @@ fn on_a_machine_that_is_nearly_full_garbage_merges_and_a_pin_fit_in_what_is_free
 }
 
 #[test]
-fn the_backlog_of_a_load_is_merged_in_one_lane_and_with_rests() {
+fn the_backlog_of_a_load_is_merged_in_one_lane_and_on_spare_cores() {
     let segment = |claimed| Candidate { rows: 1, bytes: 1e8, claimed, ..Candidate::default() };
     let hurries = |policy: Policy, segments: usize| {
         let table = Vec::from_iter((0..segments).map(|place| segment(place < 9)));
-        (
-            policy.choose(&table, f64::INFINITY).is_some(),
-            policy.leisure_with(segments, policy.max_segments(&table)) == 0,
-        )
+        (policy.choose(&table, f64::INFINITY).is_some(), policy.is_behind(&table))
     };
-    assert_eq!(hurries(Policy::CATCHING_UP, 18), (false, false));
-    assert_eq!([hurries(Policy::SEARCHED, 18), hurries(Policy::CATCHING_UP, 30)], [(true, true); 2]);
+    assert_eq!(hurries(Policy::CATCHING_UP, 20), (false, false));
+    assert_eq!([hurries(Policy::SEARCHED, 20), hurries(Policy::CATCHING_UP, 40)], [(true, true); 2]);
 }
