@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::Host;
-use epochal_platform::rpc::{Error, Heartbeat, Lane, MaxReply, Peer, Request, Rpc};
+use epochal_platform::rpc::{Error, Lane, MaxReply, Peer, Request, Rpc, assure_caller};
 use epochal_platform::sim::World;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -235,22 +235,45 @@ fn a_frozen_peer_is_suspect_until_it_answers_and_costs_bounded_memory() {
 }
 
 #[test]
-fn a_call_is_never_long_overdue_while_its_handler_beats_and_is_so_once_that_has_stopped() {
-    /// The simulated network may take half of this, each way.
-    const TRANSIT: Duration = Duration::from_millis(60);
+fn a_handler_assures_only_its_own_caller() {
     with_pair(async |_, a, b| {
-        b.require_version(epochal_compat::ClusterVersion::V8);
-        b.serve(|Note(_)| async {
-            let heartbeat = Heartbeat::new(tokio::time::Instant::now());
-            let _ = tokio::time::timeout(SECOND, heartbeat.keep_beating()).await;
+        b.serve(|Note(number)| async move {
+            sleep(SECOND * number as u32).await;
+            assure_caller();
             pending().await
         });
-        let (sent, call) = (tokio::time::Instant::now(), a.call(&at(b), &Note(0)));
-        let pulse = call.pulse().unwrap();
-        while pulse.due(sent).elapsed() < TRANSIT {
-            sleep(SECOND / 1000).await;
+        let calls = [0, 2].map(|number| a.call(&at(b), &Note(number)));
+        for expected in [[true, false], [true, true]] {
+            sleep(SECOND * 3 / 2).await;
+            assert_eq!(calls.each_ref().map(|call| call.assurance().unwrap().is_given()), expected);
         }
-        assert!((SECOND..2 * SECOND).contains(&sent.elapsed()), "{:?}", sent.elapsed());
+    });
+}
+
+#[test]
+fn a_dropped_call_takes_its_handler_along_only_if_it_was_made_so_and_the_peer_would_understand() {
+    with_pair(async |world, a, b| {
+        let ended = Arc::new(Mutex::new(Vec::new()));
+        b.serve_with(&ended, |ended, Note(number)| async move {
+            sleep(2 * SECOND).await;
+            ended.lock().push(number);
+            number
+        });
+        let too_early = a.call_or_cancel(&at(b), &Note(0));
+        a.require_version(epochal_compat::ClusterVersion::V10);
+        let kept = a.call_or_cancel(&at(b), &Note(1));
+        let dropped = [a, b].map(|from| (from.call(&at(b), &Note(2)), from.call_or_cancel(&at(b), &Note(3))));
+        sleep(SECOND).await;
+        drop((too_early, dropped));
+        assert_eq!(kept.await, Ok(1));
+        sleep(5 * SECOND).await;
+        ended.lock().sort();
+        assert_eq!(*ended.lock(), [0, 1, 2, 2]);
+
+        // A caller that was still owed an answer would go on pinging.
+        let digest = world.digest();
+        sleep(60 * SECOND).await;
+        assert_eq!(world.digest(), digest);
     });
 }
 

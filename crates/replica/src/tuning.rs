@@ -14,6 +14,8 @@ pub mod scheduler {
     pub const WAITING_FOR_THE_DISK: usize = 4;
     /// How much later a pass is due for each moment that it has run.
     pub const SLOWDOWN: u32 = 4;
+    /// How much later a range is due than it arrives.
+    pub const RANGE_DELAY: Duration = Duration::from_millis(24);
     /// A pass that no other step waits for yields its worker at one pause in so many, which is about every millisecond.
     pub const PAUSES_PER_YIELD: u32 = 4;
     /// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay
@@ -25,6 +27,9 @@ pub mod scheduler {
     /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and
     /// then refuses searches whichever groups they need.
     pub const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+    /// Once a replica has been busy for so long, a pass is refused if its ranges times the wait would come to over so much.
+    pub const BUSY_FOR: Duration = Duration::from_millis(200);
+    pub const MAX_RANGES_BY_WAIT: Duration = Duration::from_millis(100);
     /// A few clients that each wait for their last answer make a line of at most so many steps. It stands, but never grows.
     pub const SHORT_LINE: usize = 8;
     /// A line of so much work is an overload at once. Much more, and those at its end would time out half done.

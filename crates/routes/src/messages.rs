@@ -393,6 +393,8 @@ pub struct RunStep {
     pub silent_nodes: Vec<NodeId>,
     /// Whose work it is.
     pub origin: Since<7, Origin>,
+    /// Whether it is one range of a dear pass. [`Routes::run_step`](crate::Routes::run_step) sets this.
+    pub is_range: Since<10, bool>,
 }
 
 /// Where a step comes from. The numbers are digests, which are only ever compared.

@@ -49,6 +49,7 @@ impl Groups for IndexAtEpoch<'_> {
             insistence: Insistence::UnlessOverloaded,
             silent_nodes: self.reader.gateway.routes.silent_nodes(),
             origin: Since(self.origin),
+            is_range: Since(false),
         };
         loop {
             let mark = timeline.begin_step();
@@ -60,7 +61,7 @@ impl Groups for IndexAtEpoch<'_> {
             request.insistence = Insistence::UnlessOverloaded;
             let hedge = match request.step.is_pass() {
                 _ if is_long => Hedge::IfSilent,
-                true => Hedge::SoonIfSilent,
+                true => Hedge::SoonIfCheap,
                 false => Hedge::Soon,
             };
             self.reader.attempt.needs.groups.store(true, Relaxed);

@@ -104,7 +104,7 @@ pub enum Kind {
     Ping,
     Pong,
     /// A request is getting on. Either it is long and still arriving, and a ping would be stuck behind it. Or the
-    /// frame names the call and is a beat of its handler's [`Heartbeat`](super::Heartbeat).
+    /// frame names the call, whose handler [assures](super::assure_caller) its caller.
     Progress,
     Introduction,
     /// A request with [`MaxReply::Small`](super::MaxReply::Small). This and the next two are sent.
@@ -113,6 +113,8 @@ pub enum Kind {
     RequestForPage,
     /// The handler ran, and its reply was larger than the request allows.
     TooLarge,
+    /// Nobody waits for the call any more, which is answered all the same. It is sent from cluster version 10 on.
+    Cancel,
 }
 
 impl Kind {
@@ -126,7 +128,7 @@ impl Kind {
     }
 }
 
-const KINDS: [Kind; 11] = [
+const KINDS: [Kind; 12] = [
     Kind::Request,
     Kind::Reply,
     Kind::Refused,
@@ -138,6 +140,7 @@ const KINDS: [Kind; 11] = [
     Kind::RequestForSmall,
     Kind::RequestForPage,
     Kind::TooLarge,
+    Kind::Cancel,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -252,9 +255,9 @@ pub fn signal(kind: Kind) -> [u8; HEADER_BYTES] {
     Header::new(kind, 0).encode(&[])
 }
 
-/// Says that a call's handler is getting on.
-pub fn beat(call: u64) -> [u8; HEADER_BYTES] {
-    Header::new(Kind::Progress, call).encode(&[])
+/// Likewise, about one call.
+pub fn signal_for(call: u64, kind: Kind) -> [u8; HEADER_BYTES] {
+    Header::new(kind, call).encode(&[])
 }
 
 pub enum Parsed<'a> {

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use epochal_compat::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
@@ -18,7 +19,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
 use super::seeds::TOO_EARLY;
-use super::{Error, Introduction, Peer, Pulse, Request, Rpc, WRONG_PEER, body};
+use super::{Error, IfDropped, Introduction, Peer, Request, Rpc, WRONG_PEER, body};
 use crate::copying;
 use crate::damage::damage;
 use crate::system::Stream;
@@ -66,7 +67,7 @@ struct Calls {
 
 struct Waiting {
     caller: oneshot::Sender<Answer>,
-    last_beat: Option<Instant>,
+    is_assured: bool,
 }
 
 impl Link {
@@ -85,7 +86,7 @@ impl Link {
         }
     }
 
-    pub fn call<R: Request>(self: Arc<Link>, rpc: &Rpc, request: &R, kind: Kind) -> Call<R> {
+    pub fn call<R: Request>(self: Arc<Link>, rpc: &Rpc, request: &R, kind: Kind, if_dropped: IfDropped) -> Call<R> {
         let id = self.next_call.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
@@ -99,7 +100,7 @@ impl Link {
             if !self.outbox.has_room(frame.len()) {
                 return Err(self.blame("its send queue is full"));
             }
-            calls.waiting.extend(sender.take().map(|caller| (id, Waiting { caller, last_beat: None })));
+            calls.waiting.extend(sender.take().map(|caller| (id, Waiting { caller, is_assured: false })));
             calls.owed += 1;
             self.outbox.push_or_take(frame);
             Ok(())
@@ -107,7 +108,8 @@ impl Link {
         if let (Err(cause), Some(sender)) = (queued.unwrap_or_else(|cause| Err(self.blame(cause))), sender) {
             let _ = sender.send(Err(Error::NotSent(cause)));
         }
-        Call { link: self, id, answer, answered: false, request: PhantomData }
+        let cancels = if_dropped == IfDropped::Cancelled && rpc.cluster_version() >= ClusterVersion::V10;
+        Call { link: self, id, answer, answered: false, cancels, request: PhantomData }
     }
 
     /// `None` unless the peer should be at this process's own address. Such a link has no task and no connection, and this
@@ -126,10 +128,6 @@ impl Link {
 
     pub fn is_responsive(&self) -> bool {
         self.responsive.load(Relaxed)
-    }
-
-    pub fn last_beat(&self, call: u64) -> Option<Instant> {
-        self.calls.lock().waiting.get(&call)?.last_beat
     }
 
     pub fn awaits_unwanted_replies(&self) -> bool {
@@ -302,11 +300,16 @@ impl Link {
             Kind::Pong => None,
             Kind::Progress => {
                 if let Some(waiting) = self.calls.lock().waiting.get_mut(&header.call) {
-                    waiting.last_beat = Some(Instant::now());
+                    waiting.is_assured = true;
                 }
                 return Ok(());
             }
-            Kind::Request | Kind::RequestForSmall | Kind::RequestForPage | Kind::Ping | Kind::Introduction => {
+            Kind::Request
+            | Kind::RequestForSmall
+            | Kind::RequestForPage
+            | Kind::Ping
+            | Kind::Cancel
+            | Kind::Introduction => {
                 return Err(damage(format!("the peer answered with a {:?}", header.kind)));
             }
         };
@@ -380,12 +383,26 @@ pub struct Call<R> {
     id: u64,
     answer: oneshot::Receiver<Answer>,
     answered: bool,
+    cancels: bool,
     request: PhantomData<fn(R)>,
 }
 
 impl<R> Call<R> {
-    pub fn pulse(&self) -> Pulse {
-        Pulse { link: self.link.clone(), call: self.id }
+    pub fn assurance(&self) -> Assurance {
+        Assurance { link: self.link.clone(), call: self.id }
+    }
+}
+
+/// The caller's end of [`assure_caller`](super::assure_caller).
+pub struct Assurance {
+    link: Arc<Link>,
+    call: u64,
+}
+
+impl Assurance {
+    /// Whether it has come, for a call that is still waiting.
+    pub fn is_given(&self) -> bool {
+        self.link.calls.lock().waiting.get(&self.call).is_some_and(|waiting| waiting.is_assured)
     }
 }
 
@@ -405,8 +422,8 @@ impl<R: Request> Future for Call<R> {
 
 impl<R> Drop for Call<R> {
     fn drop(&mut self) {
-        if !self.answered {
-            self.link.calls.lock().waiting.remove(&self.id);
+        if !self.answered && self.link.calls.lock().waiting.remove(&self.id).is_some() && self.cancels {
+            self.link.outbox.push(&frame::signal_for(self.id, Kind::Cancel));
         }
     }
 }

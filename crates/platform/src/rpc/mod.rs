@@ -10,7 +10,6 @@
 mod body;
 mod connection;
 mod frame;
-mod heartbeat;
 mod identity;
 mod link;
 mod own;
@@ -33,12 +32,13 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use self::frame::Kind;
-pub use self::heartbeat::{Heartbeat, Pulse};
 use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
+pub use self::link::Assurance;
 use self::link::Link;
 pub(crate) use self::own::is_in_own_call;
 use self::seeds::Seeds;
+pub use self::server::assure_caller;
 use crate::Host;
 
 /// A message that can be sent, and the type of its reply.
@@ -106,6 +106,13 @@ pub enum MaxReply {
     Any,
 }
 
+/// What becomes of a handler whose caller no longer waits.
+#[derive(Clone, Copy, PartialEq)]
+enum IfDropped {
+    GoesOn,
+    Cancelled,
+}
+
 /// A request that is on its way, and the future of its reply.
 pub struct Call<R: Request>(Way<R>);
 
@@ -115,11 +122,11 @@ enum Way<R: Request> {
 }
 
 impl<R: Request> Call<R> {
-    /// What tells of its handler's [`Heartbeat`]. `None` if that runs in this process.
-    pub fn pulse(&self) -> Option<Pulse> {
+    /// What tells whether its handler has [assured](assure_caller) it. `None` if that runs in this process.
+    pub fn assurance(&self) -> Option<Assurance> {
         match &self.0 {
             Way::Own(_) => None,
-            Way::Sent(call) => Some(call.pulse()),
+            Way::Sent(call) => Some(call.assurance()),
         }
     }
 }
@@ -335,6 +342,22 @@ impl Rpc {
 
     /// Like [`Rpc::call`], on any lane. A request whose reply is bounded must be one that can be repeated.
     pub fn call_on<R: Request>(&self, lane: Lane, max_reply: MaxReply, to: &Peer, request: &R) -> Call<R> {
+        self.send(lane, max_reply, IfDropped::GoesOn, to, request)
+    }
+
+    /// Like [`Rpc::call`], for a request that has no effect but its reply. If the future is dropped, the handler's is too.
+    pub fn call_or_cancel<R: Request>(&self, to: &Peer, request: &R) -> Call<R> {
+        self.send(Lane::Main, MaxReply::Any, IfDropped::Cancelled, to, request)
+    }
+
+    fn send<R: Request>(
+        &self,
+        lane: Lane,
+        max_reply: MaxReply,
+        if_dropped: IfDropped,
+        to: &Peer,
+        request: &R,
+    ) -> Call<R> {
         let links = match lane {
             Lane::Main => &self.0.links,
             Lane::Bulk => &self.0.bulk_links,
@@ -349,8 +372,8 @@ impl Rpc {
         };
         let link = self.link(links, to);
         Call(match link.check_if_own(self) {
-            None => Way::Sent(link.call(self, request, kind)),
-            Some(Ok(())) => Way::Own(own::call(self, request)),
+            None => Way::Sent(link.call(self, request, kind, if_dropped)),
+            Some(Ok(())) => Way::Own(own::call(self, request, if_dropped)),
             Some(Err(cause)) => Way::Own(own::Outcome::Known(Some(Err(Error::NotSent(cause))))),
         })
     }
@@ -359,7 +382,7 @@ impl Rpc {
     pub async fn call_once<R: Request>(&self, to: &Peer, request: &R) -> Result<R::Reply, Error> {
         let link = Arc::new(Link::new(to.clone()));
         let _running = self.0.host.spawn(link.clone().run(self.clone()));
-        link.call(self, request, Kind::Request).await
+        link.call(self, request, Kind::Request, IfDropped::GoesOn).await
     }
 
     /// Who is at a peer's address, as a connection of its own shows, and whether nothing says that it is of a copy of the cluster.

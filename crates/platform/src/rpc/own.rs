@@ -19,8 +19,8 @@ use tokio::task::coop;
 
 use super::frame::{self, HEADER_BYTES, Header, Kind};
 use super::server::{TIME_SLICE, not_served};
-use super::{Error, Request, Rpc, body};
-use crate::copying;
+use super::{Error, IfDropped, Request, Rpc, body};
+use crate::{Task, copying};
 
 /// The runtime makes a task yield once it has used so many units of its budget.
 const BUDGET: u32 = 128;
@@ -37,14 +37,14 @@ pub fn is_in_own_call() -> bool {
 /// How such a call stands.
 pub enum Outcome<T> {
     Known(Option<Result<T, Error>>),
-    Awaited(oneshot::Receiver<T>),
+    Awaited { reply: oneshot::Receiver<T>, _cancelled_with_it: Option<Task> },
 }
 
 impl<T> Outcome<T> {
     pub fn poll(&mut self, cx: &mut Context) -> Poll<Result<T, Error>> {
         match self {
             Outcome::Known(outcome) => Poll::Ready(outcome.take().expect("a call is not polled after its end")),
-            Outcome::Awaited(reply) => reply.poll_unpin(cx).map_err(|_| unanswered()),
+            Outcome::Awaited { reply, .. } => reply.poll_unpin(cx).map_err(|_| unanswered()),
         }
     }
 }
@@ -53,7 +53,7 @@ fn unanswered() -> Error {
     Error::Lost("this node: the handler panicked, or the process is stopping".into())
 }
 
-pub fn call<R: Request>(rpc: &Rpc, request: &R) -> Outcome<R::Reply> {
+pub fn call<R: Request>(rpc: &Rpc, request: &R, if_dropped: IfDropped) -> Outcome<R::Reply> {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
     let refuse = |cause| Outcome::Known(Some(Err(Error::Refused(format!("{}: {cause}", rpc.address()).into()))));
@@ -83,8 +83,9 @@ pub fn call<R: Request>(rpc: &Rpc, request: &R) -> Outcome<R::Reply> {
                 Ok(reply) => drop(caller.send(reply)),
                 Err(panic) => process.caught_panic(panic),
             });
-            host.spawn(finish).detach();
-            Outcome::Awaited(reply)
+            let mut task = Some(host.spawn(finish));
+            task.take_if(|_| if_dropped == IfDropped::GoesOn).into_iter().for_each(Task::detach);
+            Outcome::Awaited { reply, _cancelled_with_it: task }
         }
         Err(panic) => {
             host.process.caught_panic(panic);

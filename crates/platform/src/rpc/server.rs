@@ -12,6 +12,7 @@ use epochal_compat::ClusterVersion;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
+use tokio::task::AbortHandle;
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
@@ -43,7 +44,13 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
 
 tokio::task_local! {
     /// That of the handler which is running.
-    pub static CALLER: Caller;
+    static CALLER: Caller;
+}
+
+/// From inside a handler, tells its caller that the request is much work and is getting on. A ping could not show that, since one
+/// thread may answer it while the handler's has no core.
+pub fn assure_caller() {
+    let _ = CALLER.try_with(|caller| caller.outbox.push(&frame::signal_for(caller.call, Kind::Progress)));
 }
 
 /// Where the answer to one request goes.
@@ -83,13 +90,44 @@ impl Caller {
         }
     }
 
-    pub fn report_progress(&self) {
-        self.outbox.push(&frame::beat(self.call));
-    }
-
     fn panicked(&self, host: &Host, panic: Box<dyn std::any::Any + Send>) {
         self.answer(Kind::Failed, &"the handler panicked");
         host.process.caught_panic(panic);
+    }
+}
+
+/// Answers a call whose handler is dropped, since the caller counts what it is owed.
+struct Unanswered(Option<Caller>);
+
+impl Unanswered {
+    fn disarm(&mut self) -> Option<Caller> {
+        self.0.take()
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|caller| caller.answer(Kind::Failed, &"the call was cancelled"));
+    }
+}
+
+/// The tasks of a connection's calls, among them some that have ended.
+#[derive(Default)]
+struct Handling(Vec<(u64, AbortHandle)>);
+
+impl Handling {
+    fn add(&mut self, call: u64, task: AbortHandle) {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|(_, task)| !task.is_finished());
+            // The next look is then as many calls away as there are tasks to look at.
+            self.0.reserve(self.0.len());
+            self.0.shrink_to(4 * self.0.len().max(4));
+        }
+        self.0.push((call, task));
+    }
+
+    fn cancel(&self, call: u64) {
+        self.0.iter().rfind(|(of, _)| *of == call).into_iter().for_each(|(_, task)| task.abort());
     }
 }
 
@@ -135,6 +173,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
     let host = &rpc.0.host;
     let mut connection = Connection::new(stream);
     let outbox = Arc::new(Outbox::default());
+    let mut handling = Handling::default();
     let mut progress_sent = host.now();
     poll_fn(|cx| {
         // The cluster version may have risen since the hello.
@@ -155,13 +194,15 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
                 Some((header, body)) => match header.kind {
                     Kind::Request | Kind::RequestForSmall | Kind::RequestForPage => {
                         let ours = rpc.cluster();
-                        copying(body.len(), || dispatch(rpc, ours, peer, header, body, &outbox));
+                        let task = copying(body.len(), || dispatch(rpc, ours, peer, header, body, &outbox));
+                        task.into_iter().for_each(|task| handling.add(header.call, task));
                         // For as long as the connection worked, the caller would not look its peer's name up again.
                         if ours.zip(header.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
                             connection.flush(cx, &outbox)?;
                             return Poll::Ready(Err(io::Error::other("the caller is of another cluster")));
                         }
                     }
+                    Kind::Cancel => handling.cancel(header.call),
                     Kind::Ping => outbox.push(&frame::signal(Kind::Pong)),
                     kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
                 },
@@ -187,7 +228,14 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 }
 
 /// Runs a request's handler until it first waits. Most never do, and so never cost a task.
-fn dispatch(rpc: &Rpc, cluster: Option<u64>, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
+fn dispatch(
+    rpc: &Rpc,
+    cluster: Option<u64>,
+    peer: &str,
+    header: Header,
+    body: &[u8],
+    outbox: &Arc<Outbox>,
+) -> Option<AbortHandle> {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
     let max_bytes = header.kind.max_reply_bytes();
@@ -201,17 +249,19 @@ fn dispatch(rpc: &Rpc, cluster: Option<u64>, peer: &str, header: Header, body: &
     match started {
         Ok(Ok(None)) => {}
         Ok(Ok(Some(work))) => {
-            let owner = host.clone();
+            let (owner, mut unanswered) = (host.clone(), Unanswered(Some(caller)));
             let finish = async move {
-                if let Err(panic) = AssertUnwindSafe(work).catch_unwind().await {
+                let outcome = AssertUnwindSafe(work).catch_unwind().await;
+                if let Some((caller, panic)) = unanswered.disarm().zip(outcome.err()) {
                     caller.panicked(&owner, panic);
                 }
             };
-            host.spawn(finish).detach();
+            return Some(host.process.spawn(Box::pin(finish)));
         }
         Ok(Err(cause)) => caller.answer(Kind::Refused, &cause),
         Err(panic) => caller.panicked(host, panic),
     }
+    None
 }
 
 fn handler(rpc: &Rpc, cluster: Option<u64>, header: Header) -> Result<Handler, String> {

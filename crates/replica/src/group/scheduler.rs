@@ -21,9 +21,9 @@ mod shares;
 
 use crate::group::scheduler::shares::Shares;
 use crate::tuning::scheduler::{
-    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
-    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
-    SLOWDOWN, WAITING_FOR_THE_DISK,
+    BURST, BURST_SPAN, BUSY, BUSY_FOR, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_RANGES_BY_WAIT,
+    MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK, OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RANGE_DELAY, RECOVERY,
+    SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN, WAITING_FOR_THE_DISK,
 };
 use epochal_platform::{TimeTaken, paging::is_memory_far_short};
 use epochal_routes::messages::{Insistence, Origin};
@@ -69,6 +69,8 @@ struct State {
     arrivals: u64,
     /// Since when every step has had to wait for longer than [`OVERLOADED`].
     standing_since: Option<Instant>,
+    /// Likewise for [`BUSY`].
+    busy_since: Option<Instant>,
     refusing_until: Option<Instant>,
     slow_until: Option<Instant>,
     nearly_slow: Burst,
@@ -132,6 +134,7 @@ impl Scheduler {
             queues: Default::default(),
             arrivals: 0,
             standing_since: None,
+            busy_since: None,
             refusing_until: None,
             slow_until: None,
             nearly_slow: Burst::default(),
@@ -246,6 +249,11 @@ impl Scheduler {
     }
 }
 
+/// When a step that arrives is due. A range is part of a dear pass, and waits as if that had run for a while.
+pub(crate) fn first_due(arrived: Instant, is_range: bool) -> Instant {
+    if is_range { arrived + RANGE_DELAY } else { arrived }
+}
+
 /// When a pass is due again, after running for so long.
 pub(crate) fn postpone(due: Instant, ran: Duration) -> Instant {
     due + SLOWDOWN * ran
@@ -297,7 +305,7 @@ impl State {
             };
             let spared = self.first_spared().filter(|_| self.spared_in_a_row < MAX_SPARED_IN_A_ROW || other.is_none());
             let Some(class) = spared.or(other) else {
-                self.standing_since = None;
+                (self.standing_since, self.busy_since) = (None, None);
                 return;
             };
             self.spared_in_a_row = if spared.is_some() { self.spared_in_a_row.saturating_add(1) } else { 0 };
@@ -310,7 +318,9 @@ impl State {
 
     fn watch_for_overload(&mut self, now: Instant) {
         let waiting: usize = self.queues.iter().map(BTreeMap::len).sum();
-        if waiting <= SHORT_LINE || self.expected_wait(Class::Pass, now) <= OVERLOADED {
+        let wait = if waiting > SHORT_LINE { self.expected_wait(Class::Pass, now) } else { Duration::ZERO };
+        self.busy_since = (wait > BUSY).then(|| self.busy_since.unwrap_or(now));
+        if wait <= OVERLOADED {
             self.standing_since = None;
         } else if now - *self.standing_since.get_or_insert(now) >= OVERLOADED_FOR {
             self.refusing_until = Some(now + RECOVERY);
@@ -319,6 +329,17 @@ impl State {
 }
 
 impl Admitted<'_> {
+    /// Whether a pass may be cut into so many ranges. While a line stands, the dearest are refused, and the rest may then get through.
+    pub fn may_deal_out(&self, ranges: u32, now: Instant) -> bool {
+        let mut state = self.scheduler.0.lock();
+        state.busy_since.is_none_or(|since| now < since + BUSY_FOR)
+            || ranges * state.expected_wait(Class::Pass, now) <= MAX_RANGES_BY_WAIT
+            || state
+                .shares
+                .light_load(self.origin, self.expected, now)
+                .is_some_and(|(line, _)| line == Class::LightClient)
+    }
+
     /// The line in which it waits, and when it is due there. Of those that are spared, the lightest go first.
     pub fn place(&self, due: Instant) -> (Class, Instant) {
         match self.light_load {

@@ -11,13 +11,13 @@ use crate::replica::{Replica, refusal_for};
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
 use epochal_platform::paging::is_memory_far_short;
-use epochal_platform::{Deadline, off_the_workers, rpc::Heartbeat};
+use epochal_platform::{Deadline, off_the_workers, rpc::assure_caller};
 use epochal_routes::messages::{Insistence, Refusal, RunStep, StepReply};
-use epochal_routes::{Hedge, Routes};
+use epochal_routes::{DEAR, Hedge, Routes, overloaded};
 use epochal_routes::{Phase, Timing};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
-use futures::{FutureExt, future::OptionFuture};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -58,9 +58,9 @@ pub(crate) async fn run_step(
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
-        heartbeat: (!request.is_long).then(|| Heartbeat::new(arrived)),
+        has_assured: AtomicBool::new(request.is_range.0),
         ranges: AtomicUsize::new(0),
-        state: Mutex::new(State::new(admitted, arrived)),
+        state: Mutex::new(State::new(admitted, arrived, request.is_range.0)),
     };
     let mut stalls = Duration::ZERO;
     // By the time of this refusal, the gateway has given up too.
@@ -100,8 +100,8 @@ struct Running<'a> {
     is_long: AtomicBool,
     /// Set when another group says that the epoch has been collected.
     is_collected: AtomicBool,
-    /// Keeps its caller from sending a second copy while it is getting on. `None` where no caller would.
-    heartbeat: Option<Heartbeat>,
+    /// Whether its caller knows that it is dear, and so sends no second copy.
+    has_assured: AtomicBool,
     /// How many ranges it has dealt out among the replicas.
     ranges: AtomicUsize,
     state: Mutex<State<'a>>,
@@ -122,10 +122,10 @@ struct State<'a> {
 }
 
 impl<'a> State<'a> {
-    fn new(admitted: Admitted<'a>, now: Instant) -> Self {
+    fn new(admitted: Admitted<'a>, now: Instant, is_range: bool) -> Self {
         State {
             slot: None,
-            due: now,
+            due: scheduler::first_due(now, is_range),
             admitted,
             others_ran: Duration::ZERO,
             asked: 0,
@@ -217,6 +217,12 @@ impl Running<'_> {
         self.is_long.load(Relaxed)
     }
 
+    fn assure_caller(&self) {
+        if !self.has_assured.swap(true, Relaxed) {
+            assure_caller();
+        }
+    }
+
     /// Waits until the step may run: for a slot, and for whatever must come after that.
     async fn resume(&self, with_slot: impl Future<Output = ()>) {
         let (slot, (class, due)) = {
@@ -237,12 +243,18 @@ impl Running<'_> {
     }
 
     async fn send(&self, group: GroupId, step: Step) -> StepReply {
-        let RunStep { index, epoch, is_long, origin, .. } = *self.request;
+        let RunStep { epoch, is_long, .. } = *self.request;
         let is_range = step.is_pass();
-        let hedge = if is_range && self.heartbeat.is_some() {
+        let hedge = if is_range {
+            self.assure_caller();
+            let earlier = self.ranges.fetch_add(1, Relaxed);
+            let may_be_refused = self.request.insistence == Insistence::UnlessOverloaded;
+            if may_be_refused && !self.state.lock().admitted.may_deal_out(earlier as u32 + 1, Instant::now()) {
+                return StepReply { answer: Err(overloaded(group)), timing: Timing::default(), work: Duration::ZERO };
+            }
             // Each replica in turn gives half of its workers, which leaves the others to cheap searches.
-            Hedge::Beside(self.ranges.fetch_add(1, Relaxed) / self.replica.host.workers().div_ceil(2))
-        } else if is_range || is_long {
+            Hedge::Range(earlier / self.replica.host.workers().div_ceil(2))
+        } else if is_long {
             Hedge::IfSilent
         } else {
             Hedge::Soon
@@ -252,7 +264,7 @@ impl Running<'_> {
         let silent_nodes = self.request.silent_nodes.clone();
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
         let time_left = self.deadline.left();
-        let mut request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes, origin };
+        let mut request = RunStep { group, step, time_left, insistence, silent_nodes, ..*self.request };
         let reply = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
             let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));
@@ -274,11 +286,7 @@ impl Peers for Running<'_> {
             }
             state.asked += 1;
         }
-        let StepReply { answer, timing, work } = tokio::select! {
-            biased;
-            reply = self.send(group, step) => reply,
-            Some(never) = OptionFuture::from(self.heartbeat.as_ref().map(Heartbeat::keep_beating)) => match never {},
-        };
+        let StepReply { answer, timing, work } = self.send(group, step).await;
         let is_last = {
             let mut state = self.state.lock();
             state.asked -= 1;
@@ -307,8 +315,13 @@ impl Peers for Running<'_> {
     }
 
     async fn pause(&self) {
-        let stretch = self.state.lock().end(Phase::Working);
-        self.heartbeat.iter().for_each(Heartbeat::beat);
+        let (stretch, ran) = {
+            let mut state = self.state.lock();
+            (state.end(Phase::Working), state.admitted.ran)
+        };
+        if ran > DEAR {
+            self.assure_caller();
+        }
         if stretch > MAX_SHORT_STRETCH {
             self.is_long.store(true, Relaxed);
         }

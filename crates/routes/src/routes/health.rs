@@ -35,6 +35,7 @@ impl Routes {
                         insistence: Insistence::UnlessBusy,
                         silent_nodes: Vec::new(),
                         origin: Default::default(),
+                        is_range: Default::default(),
                     };
                     self.ask_all(set, &request, note).await
                 }
@@ -57,7 +58,7 @@ impl Routes {
                     Ok(Err(Refusal::Behind)) | Err(_) => _ = waiting.remove(place),
                     Ok(_) => return note(true),
                 },
-                () = self.wait_to_hedge(&roster, &waiting, self.hedge_delay(), 1) => {
+                _ = self.wait_to_hedge(&roster, &waiting, self.hedge_delay(), 1) => {
                     note(waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node))));
                 }
             }
