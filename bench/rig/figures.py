@@ -69,8 +69,9 @@ def effects(words: list[str], slots: list[Slot]) -> None:
     """Each word is in half of the slots, and independent of the others, so a difference of means is its effect alone."""
     measures = {
         "p50": [percentile(slot.searches, 0.5) for slot in slots],
+        "p95": [percentile(slot.searches, 0.95) for slot in slots],
         "p99": [percentile(slot.searches, 0.99) for slot in slots],
-        "edit p50": [percentile(slot.edits, 0.5) for slot in slots],
+        "p99.8": [percentile(slot.searches, 0.998) for slot in slots],
         "edit p99": [percentile(slot.edits, 0.99) for slot in slots],
         "cores": [slot.node_cores for slot in slots],
     }
