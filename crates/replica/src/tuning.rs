@@ -27,9 +27,6 @@ pub mod scheduler {
     /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and
     /// then refuses searches whichever groups they need.
     pub const OVERLOADED_FOR: Duration = Duration::from_millis(500);
-    /// Once a replica has been busy for so long, a pass is refused if its ranges times the wait would come to over so much.
-    pub const BUSY_FOR: Duration = Duration::from_millis(200);
-    pub const MAX_RANGES_BY_WAIT: Duration = Duration::from_millis(100);
     /// A few clients that each wait for their last answer make a line of at most so many steps. It stands, but never grows.
     pub const SHORT_LINE: usize = 8;
     /// A line of so much work is an overload at once. Much more, and those at its end would time out half done.

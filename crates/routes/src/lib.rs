@@ -11,6 +11,6 @@ mod timing;
 mod tuning;
 
 pub use encoding::{decode, encode};
-pub use routes::{Hedge, Routes, overloaded};
+pub use routes::{Hedge, Routes};
 pub use timing::{Phase, Timing};
 pub use tuning::hedging::DEAR;

@@ -7,8 +7,6 @@ mod hedging;
 mod refusals;
 mod steps;
 
-pub use steps::overloaded;
-
 use crate::messages::{Fetch, Refusal, RunStep};
 use crate::tuning::hedging::{ASSURED_FOR, HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
 use epochal_coordinator::{Client, Roster};

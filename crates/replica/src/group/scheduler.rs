@@ -9,6 +9,7 @@
 //! - A brief step, such as a probe, is due before it arrives, since some pass is waiting for it.
 //! - A pass is due when it arrives, and later by a multiple of the time that it has run. So cheap passes overtake
 //!   a long one, but only those that come soon after it: it is slowed by at most that multiple, and never starved.
+//! - A range of a dear pass is due somewhat later than it arrives, as if it had run for a while already.
 //!
 //! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at
 //! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
@@ -21,9 +22,9 @@ mod shares;
 
 use crate::group::scheduler::shares::Shares;
 use crate::tuning::scheduler::{
-    BURST, BURST_SPAN, BUSY, BUSY_FOR, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_RANGES_BY_WAIT,
-    MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK, OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RANGE_DELAY, RECOVERY,
-    SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN, WAITING_FOR_THE_DISK,
+    BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
+    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RANGE_DELAY, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL,
+    SLOW_STRETCH, SLOWDOWN, WAITING_FOR_THE_DISK,
 };
 use epochal_platform::{TimeTaken, paging::is_memory_far_short};
 use epochal_routes::messages::{Insistence, Origin};
@@ -69,8 +70,6 @@ struct State {
     arrivals: u64,
     /// Since when every step has had to wait for longer than [`OVERLOADED`].
     standing_since: Option<Instant>,
-    /// Likewise for [`BUSY`].
-    busy_since: Option<Instant>,
     refusing_until: Option<Instant>,
     slow_until: Option<Instant>,
     nearly_slow: Burst,
@@ -134,7 +133,6 @@ impl Scheduler {
             queues: Default::default(),
             arrivals: 0,
             standing_since: None,
-            busy_since: None,
             refusing_until: None,
             slow_until: None,
             nearly_slow: Burst::default(),
@@ -305,7 +303,7 @@ impl State {
             };
             let spared = self.first_spared().filter(|_| self.spared_in_a_row < MAX_SPARED_IN_A_ROW || other.is_none());
             let Some(class) = spared.or(other) else {
-                (self.standing_since, self.busy_since) = (None, None);
+                self.standing_since = None;
                 return;
             };
             self.spared_in_a_row = if spared.is_some() { self.spared_in_a_row.saturating_add(1) } else { 0 };
@@ -318,9 +316,7 @@ impl State {
 
     fn watch_for_overload(&mut self, now: Instant) {
         let waiting: usize = self.queues.iter().map(BTreeMap::len).sum();
-        let wait = if waiting > SHORT_LINE { self.expected_wait(Class::Pass, now) } else { Duration::ZERO };
-        self.busy_since = (wait > BUSY).then(|| self.busy_since.unwrap_or(now));
-        if wait <= OVERLOADED {
+        if waiting <= SHORT_LINE || self.expected_wait(Class::Pass, now) <= OVERLOADED {
             self.standing_since = None;
         } else if now - *self.standing_since.get_or_insert(now) >= OVERLOADED_FOR {
             self.refusing_until = Some(now + RECOVERY);
@@ -329,17 +325,6 @@ impl State {
 }
 
 impl Admitted<'_> {
-    /// Whether a pass may be cut into so many ranges. While a line stands, the dearest are refused, and the rest may then get through.
-    pub fn may_deal_out(&self, ranges: u32, now: Instant) -> bool {
-        let mut state = self.scheduler.0.lock();
-        state.busy_since.is_none_or(|since| now < since + BUSY_FOR)
-            || ranges * state.expected_wait(Class::Pass, now) <= MAX_RANGES_BY_WAIT
-            || state
-                .shares
-                .light_load(self.origin, self.expected, now)
-                .is_some_and(|(line, _)| line == Class::LightClient)
-    }
-
     /// The line in which it waits, and when it is due there. Of those that are spared, the lightest go first.
     pub fn place(&self, due: Instant) -> (Class, Instant) {
         match self.light_load {

@@ -13,7 +13,7 @@ use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSe
 use epochal_platform::paging::is_memory_far_short;
 use epochal_platform::{Deadline, off_the_workers, rpc::assure_caller};
 use epochal_routes::messages::{Insistence, Refusal, RunStep, StepReply};
-use epochal_routes::{DEAR, Hedge, Routes, overloaded};
+use epochal_routes::{DEAR, Hedge, Routes};
 use epochal_routes::{Phase, Timing};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
@@ -248,10 +248,6 @@ impl Running<'_> {
         let hedge = if is_range {
             self.assure_caller();
             let earlier = self.ranges.fetch_add(1, Relaxed);
-            let may_be_refused = self.request.insistence == Insistence::UnlessOverloaded;
-            if may_be_refused && !self.state.lock().admitted.may_deal_out(earlier as u32 + 1, Instant::now()) {
-                return StepReply { answer: Err(overloaded(group)), timing: Timing::default(), work: Duration::ZERO };
-            }
             // Each replica in turn gives half of its workers, which leaves the others to cheap searches.
             Hedge::Range(earlier / self.replica.host.workers().div_ceil(2))
         } else if is_long {

@@ -5,7 +5,7 @@ use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::timing::{Phase, Timing};
 use crate::tuning::routing::{BEARABLE_LINE, MAX_TELLING_WORK};
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Error, ErrorKind, GroupId, Grouping, ReplicaSet};
+use epochal_model::{ErrorKind, GroupId, Grouping, ReplicaSet};
 use epochal_platform::rpc::Peer;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -73,14 +73,9 @@ impl Routes {
     }
 }
 
-/// What a search is told that a group has no time for.
-pub fn overloaded(GroupId(group): GroupId) -> Error {
-    ErrorKind::Overloaded.because(format!(
-        "group-{group}, which has a term of this search, is being sent more than it can do; slow down"
-    ))
-}
-
-fn refused(group: GroupId, began: Instant) -> StepReply {
+fn refused(GroupId(group): GroupId, began: Instant) -> StepReply {
+    let reason =
+        format!("group-{group}, which has a term of this search, is being sent more than it can do; slow down");
     let timing = Timing::default().fill(Phase::Retries, began.elapsed());
-    StepReply { answer: Err(overloaded(group)), timing, work: Duration::ZERO }
+    StepReply { answer: Err(ErrorKind::Overloaded.because(reason)), timing, work: Duration::ZERO }
 }
