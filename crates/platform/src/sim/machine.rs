@@ -36,6 +36,14 @@ pub(super) struct Hardware {
     pub computing_time: Mutex<Duration>,
     pub wall_clock: Mutex<WallClock>,
     pub jobs_behind_reads: Mutex<usize>,
+    pub starvation: Mutex<Starvation>,
+}
+
+/// See [`Machine::starve_after`].
+#[derive(Default)]
+pub(super) struct Starvation {
+    pub looks_left: Option<u32>,
+    pub is_on_spare_cores: bool,
 }
 
 /// Shows a time since 1970, and never one before.
@@ -100,6 +108,7 @@ impl Machine {
                 computing_time: Mutex::default(),
                 wall_clock: Mutex::new(WallClock { set_at: Duration::ZERO, set_to: Duration::ZERO, rate: 1 }),
                 jobs_behind_reads: Mutex::default(),
+                starvation: Mutex::default(),
             }),
             process: Arc::default(),
         }
@@ -281,6 +290,16 @@ impl Machine {
     /// Adds this to everything that the machine sends or receives.
     pub fn set_network_delay(&self, delay: Duration) {
         self.hardware.network.set_delay(self.id(), delay);
+    }
+
+    /// Has one job on spare cores find that it [is starved](Host::is_starved), once such jobs have looked so often in vain.
+    pub fn starve_after(&self, looks: u32) {
+        self.hardware.starvation.lock().looks_left = Some(looks);
+    }
+
+    /// Whether that has yet to happen.
+    pub fn will_starve(&self) -> bool {
+        self.hardware.starvation.lock().looks_left.is_some()
     }
 
     /// How many jobs it has ever run [behind reads](Host::behind_reads).

@@ -169,9 +169,12 @@ impl Process for SimProcess {
             Priority::Low | Priority::Idle | Priority::Steady => fate.millis(50),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);
+        let hardware = self.hardware.clone();
         self.spawn(Box::pin(async move {
             tokio::time::sleep(delay).await;
+            hardware.starvation.lock().is_on_spare_cores = matches!(priority, Priority::Idle);
             job();
+            hardware.starvation.lock().is_on_spare_cores = false;
         }));
     }
 
@@ -179,7 +182,10 @@ impl Process for SimProcess {
     fn rest(&self, _: Duration) {}
 
     fn is_starved(&self) -> bool {
-        false
+        let mut starvation = self.hardware.starvation.lock();
+        let Some(looks) = starvation.looks_left.filter(|_| starvation.is_on_spare_cores) else { return false };
+        starvation.looks_left = looks.checked_sub(1);
+        looks == 0
     }
 
     fn caught_panic(&self, panic: Box<dyn Any + Send>) {

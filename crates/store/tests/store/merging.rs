@@ -58,6 +58,34 @@ fn a_table_has_many_segments_only_while_it_is_loaded_and_not_searched() {
 }
 
 #[test]
+fn a_merge_that_is_starved_at_any_point_begins_again_and_leaves_nothing_behind() {
+    // Whether it was starved, the sizes of the store's table and the number of its files.
+    let outcome_with = |looks: u32| {
+        World::run(1, async move |world| {
+            world.shrink_limits(1000);
+            let machine = world.machine("a");
+            let host = machine.boot();
+            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            for first in (0..6).map(|number| number * 2000) {
+                apply(&store, 1, false, rows(first..first + 2000, 20));
+                assert!(jobs.flush().unwrap());
+            }
+            machine.starve_after(looks);
+            let _task = maintain(&host, &store);
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            let files = host.dir().list().unwrap().len();
+            (!machine.will_starve(), (segments(&store), store.usage().tables[0].bytes, files))
+        })
+    };
+    let (_, usual) = outcome_with(u32::MAX);
+    assert!(usual.0 < 6);
+    let looks = (0..8).chain((3..32).map(|power| 1 << power));
+    let starved = Vec::from_iter(looks.map(outcome_with).take_while(|&(was_starved, _)| was_starved));
+    assert!(starved.len() > 1 && starved.iter().all(|&(_, outcome)| outcome == usual), "{usual:?} and {starved:?}");
+}
+
+#[test]
 fn a_segment_that_a_long_pin_keeps_is_rewritten_later() {
     let is_rewritten = |pinned: bool, dead: u64| {
         World::run(1, async move |world| {
