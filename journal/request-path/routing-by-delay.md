@@ -2,7 +2,7 @@
 
 > **In short.** A read goes to another zone if its own zone's replica has twice the delay of another, and 3 ms more. One call in 256 still goes there, to see if it has recovered.
 >
-> **Since then.** Between machines, [calls move by degrees, and steps are hedged early](stalling-machines.md).
+> **Since then.** Between machines, [calls move by degrees, and steps are hedged early](stalling-machines.md). [One estimate for each node](the-rig-and-the-tail.md#hedging-and-routing) has replaced this rule.
 
 **The problem.** A replica was avoided if it was silent for 20 ms, behind, or had a line of 8 ms. A machine that answers everything 10 ms late is none of those, and every search that needs it waits.
 

@@ -2,6 +2,8 @@
 
 > **In short.** Between machines, a step that is stuck goes to a second replica after a few milliseconds, and a heartbeat spares the steps that are only dear. A dear pass uses the cores of all three replicas.
 > A slow gateway goes on speculating. Two waits remain: for a search's own gateway, and for the coordinator's other members while one is out.
+>
+> **Since then.** Heartbeats [have given way](the-rig-and-the-tail.md#hedging-and-routing) to one word from a dear pass, and copies are cancelled.
 
 **The problem.** [At 400 million listings](../scale/covering-lists-at-400-million.md#the-second-run) the peak had a p99 of 73 ms and 0.15% of refusals, with 60% of the cores idle. Hosts took cores from some machines for tens of milliseconds at a time.
 Only fetches [were hedged early](the-tail-of-a-search.md). A step waited for 20 to 50 ms if its node answered no ping, and a pass for twelve times that if it did.
