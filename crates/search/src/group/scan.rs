@@ -267,17 +267,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             true => liveness.alive(sieve, postings),
             false => sieve.alive(postings),
         };
-        if let Some(facets) = self.counters.count_in_place(list, &alive) {
-            self.add_work(self.driver, (postings.len() * facets.max(1)) as u64 / COUNTED_PER_ROW);
-            let mut share = 0;
-            while let Some(mut rest) = self.counters.left_to_rows(share, list, &alive) {
-                while !rest.is_empty() {
-                    let mut matches = Candidates::new(list, &self.pass.lists, &rest.take_newest(MAX_CANDIDATES), true);
-                    self.add_work(self.driver, matches.len() as u64 / 4);
-                    self.counters.collect_by_rows(share, &mut matches);
-                    self.pause_if_due().await;
-                }
-                share += 1;
+        if let Some(mut left) = self.counters.count_in_place(list, &alive) {
+            self.add_work(self.driver, (postings.len() * left.facets.max(1)) as u64 / COUNTED_PER_ROW);
+            while let Some(rows) = self.counters.collect_by_rows(list, &mut left) {
+                self.add_work(self.driver, rows as u64 / 4);
+                self.pause_if_due().await;
             }
             return alive;
         }

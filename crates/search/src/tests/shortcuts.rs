@@ -176,7 +176,7 @@ async fn check_plans(
 
 /// Such as the cheapest from some price on.
 fn ordered_by_its_filter(random: &mut Random) -> Search {
-    let field = random.field(|field| field.kind == FieldKind::Long);
+    let field = random.field(|field| field.kind == FieldKind::Long && field.doc_values);
     let filter = vec![Query::NumberRange(field, random.number() / 2, i64::MAX)];
     let query = Query::Bool(Bool { must: vec![Query::Term(FieldId(0), random.word())], filter, ..Bool::default() });
     let sort = vec![SortKey::new(SortBy::Field(field, SortMode::Min), random.rng.bool())];

@@ -18,7 +18,8 @@ use super::window::DriverList;
 use super::{columns, evaluate};
 use crate::condition::{Condition, Truth};
 use crate::shortcut::Shortcut;
-use crate::step::{Counted, Pass, PassResults};
+use crate::step::{Pass, PassResults};
+use crate::tuning::scan::MAX_CANDIDATES;
 use aggregate::Aggregator;
 use epochal_store::{Masks, Snapshot, Tally};
 use in_place::{Branch, ByRows, ListCounts};
@@ -49,13 +50,23 @@ pub struct Counters<'a> {
     aggregators: Vec<Aggregator<'a>>,
     /// For each aggregation that is a tree. Its aggregator counts nothing.
     trees: Vec<Option<TreeCounter<'a>>>,
-    counted: &'a [Counted],
+    pass: &'a Pass,
     /// All of them, for the matches that come as candidates.
     all: ByRows<'a>,
     /// What those have yet to be told of the list that was last counted in place.
     in_place: Option<ListCounts<'a>>,
     snapshot: &'a Snapshot,
     meter: Meter<'a>,
+}
+
+/// Some matches that have been counted in place, on their way to the aggregations that have no codes.
+pub struct LeftToRows<'m> {
+    /// How many the codes have served.
+    pub facets: usize,
+    matches: &'m Masks,
+    /// So many [shares](ByRows) have been begun, and the last still lacks the `rest`.
+    shares: usize,
+    rest: Masks,
 }
 
 impl<'a> Counters<'a> {
@@ -65,7 +76,7 @@ impl<'a> Counters<'a> {
         let mut all = ByRows { aggregations: (0..counted.len()).collect(), ..ByRows::NONE };
         all.choose_columns(counted);
         Counters {
-            counted,
+            pass,
             all,
             in_place: None,
             snapshot,
@@ -116,9 +127,9 @@ impl<'a> Counters<'a> {
         matches.read_ahead = Vec::new();
     }
 
-    /// Counts a list's matches without making candidates of them, and tells how many facets that took. `None` if it cannot.
-    /// Any aggregations that are [left to the rows](Self::left_to_rows) have yet to be given them.
-    pub fn count_in_place(&mut self, list: &DriverList<'a>, matches: &Masks) -> Option<usize> {
+    /// Counts a list's matches without making candidates of them. `None` if it cannot. What it returns must go to
+    /// [`collect_by_rows`](Self::collect_by_rows) until that is done with it, or some aggregations miss these matches.
+    pub fn count_in_place<'m>(&mut self, list: &DriverList<'a>, matches: &'m Masks) -> Option<LeftToRows<'m>> {
         let len = matches.len();
         if self.in_place.as_ref().is_none_or(|it| it.source != list.source) {
             // Its other windows are taken to have as many.
@@ -130,23 +141,24 @@ impl<'a> Counters<'a> {
         Shortcut::FacetsByCodes.note_if(|| !counts.branches.is_empty());
         Shortcut::SomeFacetsByRows.note_if(|| !counts.branches.is_empty() && !counts.by_rows.is_empty());
         counts.add(list, matches);
-        Some(counts.branches.iter().map(|branch| branch.facets.len()).sum())
+        let facets = counts.branches.iter().map(|branch| branch.facets.len()).sum();
+        Some(LeftToRows { facets, matches, shares: 0, rest: Masks::NONE })
     }
 
-    /// Those of the matches that were just counted in place which one share of the other aggregations wants. `None` if
-    /// there are not so many shares.
-    pub fn left_to_rows(&self, share: usize, list: &DriverList<'a>, matches: &Masks) -> Option<Masks> {
-        Some(match &self.in_place.as_ref()?.by_rows.get(share)?.filter {
-            Some((_, filter)) => filter.passing(list, matches.clone()),
-            None => matches.clone(),
-        })
-    }
-
-    /// Takes some of those.
-    pub fn collect_by_rows(&mut self, share: usize, matches: &mut Candidates<'a>) {
+    /// Gives the aggregations that have no codes some more of those matches, and tells how many. `None` once they have all.
+    pub fn collect_by_rows(&mut self, list: &DriverList<'a>, left: &mut LeftToRows) -> Option<usize> {
+        while left.rest.is_empty() {
+            left.rest = match &self.in_place.as_ref()?.by_rows.get(left.shares)?.filter {
+                Some((_, filter)) => filter.passing(list, left.matches.clone()),
+                None => left.matches.clone(),
+            };
+            left.shares += 1;
+        }
+        let mut matches = Candidates::new(list, &self.pass.lists, &left.rest.take_newest(MAX_CANDIDATES), true);
         let counts = self.in_place.take().expect("a list is being counted in place");
-        self.aggregate(&counts.by_rows[share], matches);
+        self.aggregate(&counts.by_rows[left.shares - 1], &mut matches);
         self.in_place = Some(counts);
+        Some(matches.len())
     }
 
     /// The matches and the counts of a list, as far as it has been counted in place since any other was, unless some
@@ -194,7 +206,7 @@ impl<'a> Counters<'a> {
                 None => by_rows.push(ByRows { aggregations: vec![aggregation], filter, columns: Vec::new() }),
             }
         }
-        by_rows.iter_mut().for_each(|share| share.choose_columns(self.counted));
+        by_rows.iter_mut().for_each(|share| share.choose_columns(&self.pass.goal.aggregations));
         self.leave();
         if len > 0 {
             self.meter.set(len * size_of::<u32>());

@@ -209,7 +209,13 @@ impl<'a, P: Peers> Sweeping<'a, P> {
     async fn count(&mut self, list: &DriverList<'a>, prefilter: &Prefilter<'a>, postings: Masks) {
         let Verdict { possible, open } = self.filter(list, prefilter, postings);
         let mut certain = list.sieve.alive(&(possible - &open));
-        if !certain.is_empty() && self.counters.count_in_place(list, &certain).is_some() {
+        if !certain.is_empty()
+            && let Some(mut left) = self.counters.count_in_place(list, &certain)
+        {
+            while let Some(rows) = self.counters.collect_by_rows(list, &mut left) {
+                self.work += rows as u64 / 4;
+                self.pause_if_due().await;
+            }
             self.work += std::mem::take(&mut certain).len() as u64 / 4;
         }
         for (mut postings, are_matches) in [(certain, true), (open, false)] {
