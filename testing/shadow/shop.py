@@ -8,7 +8,7 @@ KEYWORD = {"type": "keyword"}
 
 
 def definition(options):
-    """The options are some of `index_prefixes`, `index_phrases`, `box` and `vectors`."""
+    """The options are some of `index_prefixes`, `index_phrases`, `box`, `vectors` and `titles`, with which listings have no other text."""
     text = {"type": "text"} | {name: value for name, value in [("index_prefixes", {}), ("index_phrases", True)] if name in options}
     fields = {"title": text, "about": text, "brand": {"type": "text", "fields": {"raw": KEYWORD}}, "tags": KEYWORD | {"doc_values": False},
               "category": KEYWORD, "seller": KEYWORD, "colour": KEYWORD, "code": KEYWORD, "price": {"type": "integer"}, "rank": {"type": "integer"},
@@ -21,6 +21,7 @@ def definition(options):
 
 class Shop:
     def __init__(self, draw, size, options):
+        self.left_out = ["about", "brand", "box"] * ("titles" in options)
         self.centres = [[draw.randrange(-40, 40) for _ in range(DIMENSION)] for _ in range(50 * ("vectors" in options))]
         self.draw, self.size, self.listings, self.recent, self.hot_tag = draw, size, {}, [], None
         self.words = list(dict.fromkeys(self.new_word() for _ in range(size // 2 + 1000)))
@@ -53,7 +54,7 @@ class Shop:
         likely = {"about": self.text(3, draw.choice([10, 20, 60])), "brand": self.words[50 + self.skewed(400)], "box": title, "price": self.skewed(5000),
                   "colour": draw.sample(COLOURS, draw.randint(1, 3)), "stars": draw.randrange(11) / 2, "code": self.new_word()}
         likely |= {"look": self.look()} if self.centres else {}
-        return sure | {name: value for name, value in likely.items() if draw.random() < 0.8}
+        return sure | {name: value for name, value in likely.items() if draw.random() < 0.8 and name not in self.left_out}
 
     def put(self, key):
         self.listings[key] = self.listing()
