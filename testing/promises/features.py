@@ -334,7 +334,42 @@ def a_bulk_comes_in_instalments(stage):
                **stage.expect(hits={"total": {"value": 4 * counters}}, aggregations={"raised": {"value": 3 * counters}, "n": {"value": sum(range(3 * counters))}}))
 
 
+def vectors_move_and_are_sold(stage):
+    """Listing n lies at n along one axis. The filter leaves so few that the neighbours are exact."""
+    def at(place):
+        return [place, *[1] * 39]
+
+    def look():
+        nearest = sorted((place, id) for id, place in places.items() if id not in sold)[:5]
+        hits = [{"_id": id, "_source": {"look": at(place)}, "_score": round(1 / (1 + place ** 2), 6)} for place, id in nearest]
+        body = {"query": {"knn": {"look": {"vector": at(0), "k": 5, "filter": {"term": {"sold": False}}}}}, "_source": ["look"]}
+        return body, stage.expect(hits={"total": {"value": 5}, "hits": hits})
+
+    def rounded(answer):
+        for hit in answer["hits"]["hits"]:
+            hit["_score"] = round(hit["_score"], 6)
+        return answer
+
+    places, sold = {str(n): n + 40 for n in range(200)}, set()
+    index = stage.create(1, mapping(look={"type": "knn_vector", "dimension": 40}, sold={"type": "boolean"}, raised=LONG),
+                         {id: {"look": at(place), "sold": False, "raised": 0} for id, place in places.items()})
+    pinned, (_, as_at_first) = open_pit(stage.client, index), look()
+    for place in range(39, 19, -1):
+        moved, best = stage.random.choice(list(places)), min(places.keys() - sold, key=places.get)
+        places[moved] = place
+        sold.add(best)
+        stage.load([{"update": {"_id": moved}}, {"doc": {"look": at(place)}}, {"update": {"_id": best}}, {"doc": {"sold": True}},
+                    {"update": {"_id": moved}}, {"script": RAISE}], f"/{index}/_bulk")
+        body, expected = look()
+        stage.read("POST", f"/{index}/_search", body, keep_answer=rounded, **expected)
+        if pinned:
+            stage.client.insist("episode read", "POST", "/_search", {**body, "pit": pinned["pit"]}, keep_answer=rounded, pinned=pinned["epoch"], **as_at_first)
+    if pinned:
+        close_pit(stage.client, pinned)
+
+
 STORIES_OF_VERSION_10 = itertools.cycle([
+    ("neighbours", vectors_move_and_are_sold),
     ("instalments", a_bulk_comes_in_instalments),
     ("source-hidden", excluded_fields_are_hidden), ("shared-statistics", indexes_share_their_statistics), ("excluded-alias", an_alias_is_excluded),
     ("conditional-headers", a_write_has_a_conditional_header), ("delete-by-pattern", indexes_are_deleted_by_a_pattern)])

@@ -3,7 +3,8 @@ import itertools
 
 SYLLABLES = ["ba", "be", "ca", "co", "da", "di", "el", "en", "fa", "ga", "in", "ka", "la", "le", "li", "lo", "ma", "mi", "na", "no", "or", "pa", "ra", "re", "ri", "sa", "se", "st", "ta", "te", "to", "ul", "va", "é", "ü", "2", "木"]
 COLOURS = ["red", "green", "blue", "black", "white", "grey", "oak", "pine"]
-DIMENSION = 24
+# Up to 32, a code is the vector itself.
+DIMENSION = 40
 KEYWORD = {"type": "keyword"}
 
 
