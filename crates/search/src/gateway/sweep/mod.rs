@@ -80,7 +80,7 @@ impl<G: Groups> Searcher<'_, G> {
         let Some(are_words) = lists_of_words(self.index, query) else { return Ok(None) };
         let mut terms =
             Vec::from_iter(query.lists.iter().zip(&are_words).filter(|it| *it.1).flat_map(|it| &it.0.terms));
-        if terms.len() < MIN_WORDS || query.condition.possible_seqs().is_some() {
+        if terms.len() < MIN_WORDS || query.condition.possible_seqs().is_some() || query.driven_by.is_some() {
             return Ok(None);
         }
         query.score.for_each_term(&mut |term| {
