@@ -147,7 +147,7 @@ class Shopper:
     def vectors(self, listing):
         draw, vector = self.draw, listing.get("look") or self.draw.choice(self.shop.centres)
         some = {"bool": {"filter": [self.filter(listing), {"exists": {"field": "look"}}]}}
-        nearest = {"knn": {"look": {"vector": vector, "k": draw.choice([1, 10, 100]), **draw.choice([{}, {"filter": some}, {"filter": self.words(listing)[1]}])}}}
+        nearest = {"knn": {"look": {"vector": vector, "k": draw.choice([1, 10, 100]), **draw.choice([{}, {"filter": some}, *[{"filter": self.words(listing)[1]}] * 2])}}}
         few = {"bool": {"filter": [some, {"term": {"category": listing["category"]}}]}}
         exact = {"lang": "knn", "source": "knn_score", "params": {"field": "look", "query_value": vector, "space_type": "l2"}}
         painless = {"source": "1 / (1 + l2Squared(params.look, doc['look']))", "params": {"look": vector}}
