@@ -11,6 +11,7 @@ use epochal_platform::Host;
 use epochal_store::ByHand;
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, fs, io::ErrorKind, ops::Range, thread};
 use tokio::runtime::Handle;
@@ -24,6 +25,8 @@ const MAX_RANGES: u64 = 512;
 /// About so many versions make a segment of the largest size, in a group of 13. A larger load is merged by such stretches as it
 /// goes, so that it takes little more room than its result.
 const VERSIONS_A_STRETCH: u64 = 27_000_000;
+/// A full node has so many.
+const STRETCHES_ON_A_NODE: u64 = 16;
 /// What is being merged is on the disk twice.
 const MAX_BYTES_MERGED_AT_ONCE: u64 = 25 << 30;
 const PATIENCE_FOR_ROOM: Duration = Duration::from_secs(60);
@@ -39,8 +42,11 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
     };
     let writes = |places: Range<u64>| Vec::from_iter(places.map(|it| Write { old: None, new: Some(load.version(it)) }));
 
+    let is_like_a_node = stores::MEMORY.load(Relaxed) > 0;
+    let a_stretch = VERSIONS_A_STRETCH.min(load.versions() / if is_like_a_node { STRETCHES_ON_A_NODE } else { 1 });
+
     // The first range learns how common the words are, and the others go by that.
-    let learnt_from = (load.versions() / 2).min(MAX_LEARNT_FROM);
+    let learnt_from = (load.versions() / 2).min(MAX_LEARNT_FROM).min(a_stretch);
     let mut first = open(0, Quota::Postings.of(NODE_MEMORY))?;
     let lessons = writes(0..learnt_from);
     stores::write(&mut first, feeder, &Vec::from_iter(lessons.chunks(WRITES_AN_EPOCH)), (Pace::LOADING, 1), |_, _| {
@@ -65,7 +71,7 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
     let fill_all =
         |ranges: &[u64]| ranges.par_iter().with_max_len(1).map(|&range| fill(range)).collect::<Result<Vec<_>>>();
     let numbers = Vec::from_iter(1..count);
-    let mut stretches = numbers.chunks((VERSIONS_A_STRETCH * count / (load.versions() - learnt_from)).max(1) as usize);
+    let mut stretches = numbers.chunks((a_stretch * count / (load.versions() - learnt_from)).max(1) as usize);
     let last = stretches.next_back().expect("there are ranges");
     let mut ranges = thread::scope(|scope| {
         let (mut done, mut merging) = (Vec::new(), VecDeque::new());
