@@ -1,6 +1,6 @@
 //! Builds the stores on all cores: each range of seqs is applied and flushed by itself, and then they are joined.
 
-use crate::corpus::{Load, Write};
+use crate::corpus::{Load, Version, Write};
 use crate::feeds::Feeder;
 use crate::meter::cpu_time;
 use crate::progress;
@@ -48,19 +48,25 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
     // The first range learns how common the words are, and the others go by that.
     let learnt_from = (load.versions() / 2).min(MAX_LEARNT_FROM).min(a_stretch);
     let mut first = open(0, Quota::Postings.of(NODE_MEMORY))?;
-    let lessons = writes(0..learnt_from);
-    stores::write(&mut first, feeder, &Vec::from_iter(lessons.chunks(WRITES_AN_EPOCH)), (Pace::LOADING, 1), |_, _| {
-        Ok(())
-    })?;
-    first.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))?;
-    drop(lessons);
+    let mut teach = |write: fn(Version) -> Write| {
+        let lessons = Vec::from_iter((0..learnt_from).map(|seq| write(Version { seq, ..load.version(seq) })));
+        let epochs = Vec::from_iter(lessons.chunks(WRITES_AN_EPOCH));
+        stores::write(&mut first, feeder, &epochs, (Pace::LOADING, 1), |_, _| Ok(()))?;
+        first.par_iter_mut().try_for_each(|store| store.apply(&[], Pace::FLUSHING))
+    };
+    teach(|version| Write { old: None, new: Some(version) })?;
+    let mut loaded = learnt_from;
+    if load.first_seq() > 0 {
+        teach(|version| Write { old: Some(version), new: None })?;
+        first.par_iter().flat_map_iter(|store| store.jobs.shortcuts(true)).try_for_each(|merge| merge())?;
+        loaded = 0;
+    }
     progress("flushed the first range");
 
     let fill = |range: u64| {
         let mut stores = open(range, MEMTABLE_BYTES / feeder.stores())?;
         stores.iter().zip(&first).for_each(|(store, first)| store.jobs.borrow_vocabularies(&first.jobs));
-        let [start, end] =
-            [range - 1, range].map(|it| learnt_from + (load.versions() - learnt_from) * it / (count - 1));
+        let [start, end] = [range - 1, range].map(|it| loaded + (load.versions() - loaded) * it / (count - 1));
         for first in (start..end).step_by(WRITES_AN_EPOCH) {
             let feeds = [feeder.feeds(&writes(first..end.min(first + WRITES_AN_EPOCH as u64)))?];
             stores.iter_mut().try_for_each(|store| store.apply(&feeds, Pace::LOADING))?;
@@ -71,7 +77,7 @@ pub fn build(path: &Path, runtime: &Handle, feeder: &Feeder, load: Load) -> Resu
     let fill_all =
         |ranges: &[u64]| ranges.par_iter().with_max_len(1).map(|&range| fill(range)).collect::<Result<Vec<_>>>();
     let numbers = Vec::from_iter(1..count);
-    let mut stretches = numbers.chunks((a_stretch * count / (load.versions() - learnt_from)).max(1) as usize);
+    let mut stretches = numbers.chunks((a_stretch * count / (load.versions() - loaded)).max(1) as usize);
     let last = stretches.next_back().expect("there are ranges");
     let mut ranges = thread::scope(|scope| {
         let (mut done, mut merging) = (Vec::new(), VecDeque::new());

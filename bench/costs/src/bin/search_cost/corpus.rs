@@ -33,7 +33,16 @@ impl Load {
         self.listings + self.listings / (self.dead_one_in - 1)
     }
 
-    pub fn ageing(self) -> Ageing {
+    /// The seqs before its own. An aged table has learnt its words from a load without gaps, which has died since.
+    pub fn first_seq(self) -> Seq {
+        if self.seqs > self.versions() { self.versions() } else { 0 }
+    }
+
+    fn end_seq(self) -> Seq {
+        self.first_seq() + self.ageing().seqs
+    }
+
+    fn ageing(self) -> Ageing {
         Ageing::new(self.versions(), self.seqs)
     }
 
@@ -41,7 +50,7 @@ impl Load {
     pub fn version(self, place: u64) -> Version {
         let is_copy = (place + 1).is_multiple_of(self.dead_one_in);
         let id = if is_copy { Random::keyed(&[place]).below(self.listings) } else { place - place / self.dead_one_in };
-        Version { seq: self.ageing().seq(place), id, revision: 0 }
+        Version { seq: self.first_seq() + self.ageing().seq(place), id, revision: 0 }
     }
 
     pub fn deaths(self) -> impl Iterator<Item = Write> {
@@ -70,7 +79,7 @@ impl Edits {
             let claims =
                 Vec::from_iter(claims.map(|it| history::Write { outcome: Outcome::Acknowledged(epoch), ..it }));
             let write = |&history::Write { id, before, after, .. }: &history::Write| {
-                let seq = load.ageing().seqs + edits.versions.len() as Seq;
+                let seq = load.end_seq() + edits.versions.len() as Seq;
                 let old_seq =
                     seqs.insert(id, seq).unwrap_or_else(|| load.version(id + id / (load.dead_one_in - 1)).seq);
                 let new = after.map(|revision| Version { seq, id, revision });
@@ -84,8 +93,7 @@ impl Edits {
     }
 
     pub fn version(&self, seq: Seq) -> Version {
-        let ageing = self.load.ageing();
-        seq.checked_sub(ageing.seqs)
-            .map_or_else(|| self.load.version(ageing.place(seq)), |it| self.versions[it as usize])
+        let loaded = || self.load.version(self.load.ageing().place(seq - self.load.first_seq()));
+        seq.checked_sub(self.load.end_seq()).map_or_else(loaded, |it| self.versions[it as usize])
     }
 }
