@@ -534,6 +534,8 @@ impl Shared {
         if self.maintenance.is_by_hand.load(Relaxed) {
             policy.leisure = 0;
         }
+        // Memory that is only assumed is this store's alone, whatever else the process has mapped.
+        policy.is_outgrown = self.maintenance.assumed_memory.lock().is_none() && MemoryUse::now().is_outgrown();
         policy.within(self.memory())
     }
 

@@ -33,6 +33,8 @@ pub struct Policy {
     /// is plenty, since no segment is ever split.
     share_of_memory: f64,
     memory: MemoryUse,
+    /// See [`MemoryUse::is_outgrown`].
+    pub is_outgrown: bool,
     /// How many times as long as they work its flushes rest, while they keep up.
     pub leisure: u32,
 }
@@ -87,6 +89,7 @@ impl Policy {
         full_segment_bytes: 2e9,
         share_of_memory: 1.0 / 16.0,
         memory: MemoryUse::UNLIMITED,
+        is_outgrown: false,
         leisure: 1,
     };
     /// For such a store while it is [loaded](super::loading).
@@ -102,6 +105,7 @@ impl Policy {
         full_segment_bytes: 1e9,
         share_of_memory: 1.0 / 64.0,
         memory: MemoryUse::UNLIMITED,
+        is_outgrown: false,
         leisure: 3,
     };
 
@@ -157,7 +161,7 @@ impl Policy {
         // A large table may have as many dead bytes as one that is just short of being large.
         let by_size = (self.max_dead * self.full_segment_bytes / (MAX_JOINED * live_bytes)).max(MAX_DEAD_IF_LARGE);
         let negligible = NEGLIGIBLE_MEMORY * self.memory.total_bytes as f64 / live_bytes;
-        let free = if self.memory.is_outgrown() { 1.0 } else { 1.0 - self.memory.share() - MEMORY_KEPT_FREE };
+        let free = if self.is_outgrown { 1.0 } else { 1.0 - self.memory.share() - MEMORY_KEPT_FREE };
         // Writes are refused once the room for two merges is gone.
         let by_disk = if by_size < self.max_dead { (room - 2.0 * self.full_bytes(table)) / live_bytes } else { 1.0 };
         self.max_dead.min(by_size).min(free.max(negligible).min(by_disk).max(MIN_MAX_DEAD))
