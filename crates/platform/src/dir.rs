@@ -114,7 +114,7 @@ impl Dir {
     pub fn create(&self, name: &str) -> io::Result<FileWriter> {
         self.at(name, |path| {
             let file = self.disk.create(path)?;
-            Ok(FileWriter { file, path: path.into(), written: 0, step: Vec::new(), failure: None, is_uncached: false })
+            Ok(FileWriter { file, path: path.into(), written: 0, step: Vec::new(), failure: None })
         })
     }
 
@@ -268,8 +268,6 @@ fn draft_of(name: &str) -> String {
 /// Appends to a new file, and sends it to the disk in steps instead of in one burst at the end. After an error, all
 /// further writing and syncing fails.
 pub struct FileWriter {
-    /// Whether each step leaves the page cache once it is on the disk.
-    pub is_uncached: bool,
     file: Box<dyn File>,
     path: Box<Path>,
     written: u64,
@@ -310,9 +308,6 @@ impl Write for FileWriter {
             let start = self.written;
             self.flush()?;
             self.attempt(|this| this.file.send_step(start..this.written))?;
-            if self.is_uncached {
-                self.file.uncache();
-            }
         }
         let taken = bytes.len().min(STEP_BYTES - self.step.len());
         self.step.extend_from_slice(&bytes[..taken]);

@@ -4,7 +4,9 @@
 //! fetched and verified once, and a column then takes a few instructions for each.
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES};
-use super::rows::{Layout, Overflow, Rows};
+use super::member_rows::MemberRows;
+use super::members::Members;
+use super::rows::{Cells, Layout, Overflow, Rows};
 use crate::codec::u64_at;
 use crate::{BLOCK, RowId};
 use std::ops::Range;
@@ -14,6 +16,57 @@ const CONTENT_BITS: usize = 8 * CONTENT_BYTES;
 const MAX_BYTES: usize = 2 * LINE_BYTES * BLOCK;
 /// So many rows of the next block are fetched for each column that is read of this one.
 const AHEAD: usize = 32;
+
+/// Where the lists that are being written have their rows.
+pub enum ListRows<'a> {
+    Own(Box<BlockRows<'a>>),
+    Members(&'a Members, Box<MemberRows<'a>>),
+}
+
+impl<'a> ListRows<'a> {
+    /// What the lists go by.
+    pub fn header(&self) -> &'a Rows {
+        match self {
+            ListRows::Own(rows) => rows.segment,
+            ListRows::Members(members, _) => &members.header.rows,
+        }
+    }
+
+    /// Starts the first cache miss of reading a row.
+    #[inline]
+    pub fn prefetch(&self, row: RowId) {
+        match self {
+            ListRows::Own(rows) => prefetch_record(rows.segment, row),
+            ListRows::Members(_, rows) => rows.prefetch(row),
+        }
+    }
+
+    /// See [`BlockRows::seek`].
+    #[inline]
+    pub fn seek(&mut self, next: &[RowId]) {
+        match self {
+            ListRows::Own(rows) => rows.seek(next),
+            ListRows::Members(_, rows) => rows.seek(next),
+        }
+    }
+
+    /// See [`BlockRows::fields`].
+    #[inline]
+    pub fn fields(&mut self, layout: &Layout) -> &[u64] {
+        match self {
+            ListRows::Own(rows) => rows.fields(layout),
+            ListRows::Members(_, rows) => rows.fields(layout),
+        }
+    }
+
+    /// Visits the block's values in a column of numbers. Tells whether some row has none.
+    pub fn each_value(&mut self, cells: &Cells<'_>, each: impl FnMut(i64)) -> bool {
+        match self {
+            ListRows::Own(rows) => cells.each_value_of(&rows.rows[..rows.len], each),
+            ListRows::Members(_, rows) => rows.each_value(cells.layout, each),
+        }
+    }
+}
 
 pub struct BlockRows<'a> {
     segment: &'a Rows,
@@ -53,11 +106,6 @@ impl<'a> BlockRows<'a> {
         self.len = rows.len().min(BLOCK);
         self.fetched = self.len;
         self.loaded = 0..0;
-    }
-
-    #[inline]
-    pub fn rows(&self) -> &[RowId] {
-        &self.rows[..self.len]
     }
 
     /// What each row has in the field of a column that has no `list`. Its value ascends with that.

@@ -1,12 +1,15 @@
-//! Writes a segment from other parts. A flush and a merge differ only in their [`Source`].
+//! Writes a segment or a slab from other parts. A flush and a merge differ only in their [`Source`] and [`SourceTerms`].
 //!
 //! The sources' seqs ascend and do not overlap, so rows and postings are simply concatenated. Nothing is held in
 //! memory but one compressed list, the distinct keywords, and a few bytes for each row and term.
 
 use super::blobs::Codebook;
-use super::dictionary::{Dictionary, DictionaryWriter};
+use super::block_rows::{BlockRows, ListRows};
+use super::dictionary::DictionaryWriter;
 use super::file::{Format, Soundness};
-use super::{Segment, Style, file::Output, file_names, list_writer::ListWriter, rows::Rows, rows_writer};
+use super::member_rows::MemberRows;
+use super::merged_terms::RunTerms;
+use super::{Members, Segment, Slab, SortedRun, Style, file::Output, list_writer::ListWriter, rows::Rows, rows_writer};
 use crate::column::{Column, ColumnKey};
 use crate::{Breaks, RowId, deletes::RowSet, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
@@ -29,7 +32,6 @@ pub trait Source {
     fn vocabulary_changes(&self) -> Vec<u8> {
         Vec::new()
     }
-    fn source_terms(&self) -> impl SourceTerms;
 }
 
 pub trait SourceColumn {
@@ -101,44 +103,81 @@ impl<S> Input<'_, S> {
     }
 }
 
-/// Writes and syncs a segment's files, but not their directory. There is at least one input. Blobs are likely
-/// to resemble those of the `relative`. If it `is_cold`, its lists are kept out of memory.
-pub fn build<S: Source>(
+/// Writes and syncs a segment's rows, but not their directory. There is at least one input. Blobs are likely to resemble those of
+/// the `relative`.
+pub fn build_rows<S: Source>(
     dir: &Dir,
     id: u64,
     inputs: &[Input<'_, S>],
     relative: Option<&Segment>,
     style: Style,
-    is_cold: bool,
     breaks: &Breaks,
 ) -> io::Result<Segment> {
-    let [rows_name, terms_name] = file_names(id);
-    let soundness =
-        |is_cold: bool| if is_cold || is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole };
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
     let style = if format >= Format::V4 { style } else { Style::Full };
     let vocabulary_changes = vocabulary::fold(inputs.iter().map(|input| input.source.vocabulary_changes()));
-    rows_writer::write(
-        dir,
-        Output::create(dir, &rows_name, format, breaks)?,
-        inputs,
-        usual_codebook,
-        style,
-        &vocabulary_changes,
-    )?;
-    let rows = Rows::open(dir, &rows_name, soundness(false))?;
-    rows.will_need_columns();
-    let mut dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, format, breaks)?);
-    dictionary.out.file.is_uncached = is_cold;
-    write_terms(ListWriter::new(&rows, dictionary, style, dir), inputs)?;
-    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name, soundness(is_cold))?).weighed())
+    let out = Output::create(dir, &Segment::file_name(id), format, breaks)?;
+    rows_writer::write(dir, out, inputs, usual_codebook, style, &vocabulary_changes)?;
+    Segment::open(dir, id, soundness())
 }
 
-fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {
+/// Likewise its own run, from the terms of its sources, each with the seq that their offsets count from.
+pub fn build_own_run<T: SourceTerms>(
+    dir: &Dir,
+    segment: &Segment,
+    terms: impl Iterator<Item = (Seq, T)>,
+    breaks: &Breaks,
+) -> io::Result<SortedRun> {
+    segment.rows.will_need_columns();
+    let rows = ListRows::Own(BlockRows::new(&segment.rows).into());
+    write_terms(list_writer(dir, segment.id, rows, breaks)?, terms, usize::MAX)?;
+    SortedRun::open_own(dir, segment, soundness())
+}
+
+/// Likewise a sweep's next slab, which ends once it has about so many bytes. Also gives the next term, unless there is none.
+pub fn build_slab(
+    dir: &Dir,
+    id: u64,
+    members: &Members,
+    sources: &[&SortedRun],
+    bytes: usize,
+    breaks: &Breaks,
+) -> io::Result<(Slab, Option<Box<[u8]>>)> {
+    let rows = ListRows::Members(members, MemberRows::new(members).into());
+    let next = write_terms(list_writer(dir, id, rows, breaks)?, terms_of(sources.iter().copied()), bytes)?;
+    Ok((Slab::open(dir, id, &members.header, (sources[0].from(), members.living()), soundness())?, next))
+}
+
+/// Those of some runs, as a merge takes them.
+pub fn terms_of<'a>(runs: impl Iterator<Item = &'a SortedRun>) -> impl Iterator<Item = (Seq, impl SourceTerms)> {
+    runs.filter_map(|run| Some((run.header.rows.seqs().start, RunTerms::new(run)?)))
+}
+
+fn soundness() -> Soundness {
+    if is_memory_short() { Soundness::WholeOnDisk } else { Soundness::Whole }
+}
+
+fn list_writer<'a>(dir: &Dir, id: u64, rows: ListRows<'a>, breaks: &'a Breaks) -> io::Result<ListWriter<'a>> {
+    let (format, style) = (rows.header().format, rows.header().style());
+    Ok(ListWriter::new(
+        rows,
+        DictionaryWriter::new(Output::create(dir, &Slab::file_name(id), format, breaks)?),
+        style,
+        dir,
+    ))
+}
+
+/// Writes at least one term, and stops once it has written so many bytes. It then gives the next term.
+fn write_terms<T: SourceTerms>(
+    mut list: ListWriter<'_>,
+    terms: impl Iterator<Item = (Seq, T)>,
+    max_bytes: usize,
+) -> io::Result<Option<Box<[u8]>>> {
     const ENDED: u128 = u128::MAX;
-    assert!(inputs.len() <= u64::BITS as usize, "a merge has few sources");
-    let mut cursors = Vec::from_iter(inputs.iter().map(|input| input.source.source_terms()));
+    let (bases, mut cursors): (Vec<Seq>, Vec<T>) = terms.unzip();
+    assert!(cursors.len() <= u64::BITS as usize, "a merge has few sources");
+    let mut is_full = false;
     // Each head is numbered with the place of its cursor, and one that has ended is above all.
     let next_head =
         |place: usize, terms: &mut _| SourceTerms::advance(terms).map_or(ENDED, |it| it.numbered(place as u32));
@@ -147,7 +186,10 @@ fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> 
     while let Some(lowest) = heads.iter().copied().min().filter(|&lowest| lowest != ENDED) {
         let (head, _) = Head::split(lowest);
         let mut sources = heads.iter().rfold(0, |sources, &it| sources << 1 | u64::from(it >> 32 == lowest >> 32));
-        if head.is_whole() {
+        if is_full {
+            let next = ones(sources).map(|place| cursors[place as usize].term()).min().map(Box::from);
+            return list.finish().map(|()| next);
+        } else if head.is_whole() {
             list.begin(head, &[]);
         } else {
             let term_at = |place: u32| cursors[place as usize].term();
@@ -159,10 +201,11 @@ fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> 
         for place in ones(sources).map(|place| place as usize) {
             let terms = &mut cursors[place];
             net = net.wrapping_add(terms.net());
-            terms.offer(inputs[place].base, sources.is_power_of_two(), &mut list)?;
+            terms.offer(bases[place], sources.is_power_of_two(), &mut list)?;
             heads[place] = next_head(place, terms);
         }
         list.end(net)?;
+        is_full = list.bytes() >= max_bytes;
     }
-    list.finish()
+    list.finish().map(|()| None)
 }

@@ -44,6 +44,12 @@ impl RowSet {
         self.word(row as usize / 64) >> (row % 64) & 1 == 1
     }
 
+    #[inline]
+    pub fn prefetch(&self, row: RowId) {
+        prefetch(&self.words, row as usize / 64);
+        self.parities.get().inspect(|parities| prefetch(parities, row as usize / 64));
+    }
+
     pub fn insert(&mut self, row: RowId) {
         if self.parities.take().is_some() {
             self.verify();
@@ -168,6 +174,12 @@ impl Deletes {
         self.epochs.prefetch(row);
     }
 
+    /// Whether a row whose delete is not settled has been killed, at any epoch.
+    #[inline]
+    pub fn has(&self, row: RowId) -> bool {
+        self.bits_around(row).contains(row)
+    }
+
     /// Whether a row whose delete is not settled was dead at an epoch.
     #[inline]
     pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {
@@ -177,8 +189,7 @@ impl Deletes {
     /// Starts loading what tells whether a row is dead.
     #[inline]
     pub fn prefetch(&self, settled: &RowSet, row: RowId) {
-        prefetch(&settled.words, row as usize / 64);
-        settled.parities.get().inspect(|parities| prefetch(parities, row as usize / 64));
+        settled.prefetch(row);
         prefetch(&self.killed, row as usize / 64);
     }
 

@@ -1,4 +1,4 @@
-//! A segment's terms, in order for merges and ranges, and hashed for lookups.
+//! A slab's terms, in order for merges and ranges, and hashed for lookups.
 //!
 //! ```text
 //! body  = (list* zero* page)* (start and end of a page)* slot*
@@ -17,11 +17,11 @@ use super::file::{self, Array, Format, Opened, Output, Soundness};
 use super::lines::{CONTENT_BYTES, Lines, Seed};
 use super::payload::Contents;
 use super::weights::{Sampler, scatter};
-use super::{BLOCK, List, RowId, rows::Rows};
+use super::{BLOCK, List, rows::Rows};
 use crate::codec::{Reader, Shape, bisect, common_prefix, put_short_term, put_term, put_varint};
 use crate::damage::{ensure_intact, evened, is_even};
 use crate::interner::{Key, hash_of};
-use epochal_model::Head;
+use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
 use std::sync::OnceLock;
@@ -237,13 +237,14 @@ impl Dictionary {
         bisect(low, pages.min(low + step - 1), begins_by)
     }
 
-    /// Appends the rows that the [sampled](super::weights) bytes belong to. A term's bytes are those of all its postings alike.
-    pub fn sample_owners(&self, rows: &Rows, sampler: Sampler, owners: &mut Vec<RowId>) {
-        owners.extend(sampler.places(self.file.len(), self.footer.pages.start).filter_map(|position| {
+    /// The seqs that the [sampled](super::weights) bytes belong to. A term's bytes are those of all its postings alike.
+    pub fn sample_owners(&self, rows: &Rows, sampler: Sampler) -> Vec<Seq> {
+        let owner = |position| {
             let list = List::new(rows, &self.file, self.entry_around(position)?)?;
             let place = scatter(position, list.len);
-            rows.find(rows.seq_of_posting(list.decode(place / BLOCK, &mut [0; BLOCK])[place % BLOCK]))
-        }));
+            Some(rows.seq_of_posting(list.decode(place / BLOCK, &mut [0; BLOCK])[place % BLOCK]))
+        };
+        sampler.places(self.file.len(), self.footer.pages.start).filter_map(owner).collect()
     }
 
     /// The entry that has a byte of the file, in its list or in itself.

@@ -37,12 +37,18 @@ pub enum Format {
     V3 = VERSION,
     /// Adds covering lists, and the bounds of superblocks. It can hold all that the other can, so the two can be merged.
     V4,
+    /// Has compact [ranks](super::ranks), and lists that may be in [runs](super::sorted_run) of several segments.
+    V5,
 }
 
 impl Format {
     /// For what is flushed once this epoch has been applied. Peers copy segments, so all must be able to read it.
     pub fn after(head: &EpochHead) -> Format {
-        if head.cluster_version.0 >= ClusterVersion::V8 { Format::V4 } else { Format::V3 }
+        match head.cluster_version.0 {
+            version if version >= ClusterVersion::V10 => Format::V5,
+            version if version >= ClusterVersion::V8 => Format::V4,
+            _ => Format::V3,
+        }
     }
 }
 
@@ -88,8 +94,8 @@ pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
         return Err(damaged(format!("{name} is not a segment's file")));
     }
     let version = fixed_at(&bytes, MAGIC.len(), 4);
-    let Some(format) = [Format::V3, Format::V4].into_iter().find(|&format| format as u64 == version) else {
-        let newest = Format::V4 as u32;
+    let Some(format) = [Format::V3, Format::V4, Format::V5].into_iter().find(|&format| format as u64 == version) else {
+        let newest = Format::V5 as u32;
         let cause = format!("{name} has format version {version}; this build reads versions {VERSION} to {newest}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
     };
@@ -101,7 +107,7 @@ pub fn open<Footer: DeserializeOwned, Supplement: DeserializeOwned>(
     let start = file.number(end, size_of::<u64>()) as usize;
     let footer = file.read(start.min(end)..end, |bytes| match format {
         Format::V3 => postcard::from_bytes(bytes).map(|footer| (footer, None)),
-        Format::V4 => {
+        Format::V4 | Format::V5 => {
             postcard::from_bytes(&[bytes, &[0]].concat()).map(|(footer, supplement)| (footer, Some(supplement)))
         }
     });
@@ -252,7 +258,7 @@ impl<'a> Output<'a> {
     }
 
     /// Adds zeros, so that `more` bytes would bring the position to a multiple of `unit`.
-    fn pad_to(&mut self, unit: usize, more: usize) {
+    pub fn pad_to(&mut self, unit: usize, more: usize) {
         let end = self.position() + more;
         self.buffer.resize(self.buffer.len() + end.next_multiple_of(unit) - end, 0);
     }

@@ -1,7 +1,7 @@
 //! Where the bytes of segments go. It is found by walking their dictionaries, which takes seconds for a large table.
 
-use super::Segment;
 use super::lines::{CONTENT_BYTES, LINE_BYTES};
+use super::{Segment, SortedRun};
 use epochal_model::{FieldId, Term};
 use std::collections::BTreeMap;
 
@@ -10,20 +10,35 @@ use std::collections::BTreeMap;
 pub struct Footprint(pub BTreeMap<(Option<FieldId>, &'static str), u64>);
 
 impl Footprint {
-    pub fn add(&mut self, segment: &Segment) {
-        let mut left = segment.bytes();
-        let mut note = |field, (purpose, bytes): (&'static str, usize)| {
-            *self.0.entry((field, purpose)).or_default() += bytes as u64;
-            left -= bytes as u64;
-        };
-        let lines = segment.bytes() as usize / LINE_BYTES;
-        note(None, ("checksums", lines * (LINE_BYTES - CONTENT_BYTES)));
-        segment.rows.footprint().into_iter().for_each(|item| note(None, item));
-        let mut cursor = segment.dictionary.cursor();
-        while cursor.advance() {
-            let field = Term::field_of(&cursor.term);
-            segment.list_at(cursor.entry).iter().flat_map(|list| list.footprint()).for_each(|item| note(field, item));
+    pub fn add_rows(&mut self, segment: &Segment) {
+        self.add_checksums(segment.bytes());
+        segment.rows.footprint().into_iter().for_each(|item| self.note(None, item));
+    }
+
+    pub fn add_lists(&mut self, run: &SortedRun) {
+        let mut left = run.bytes() as usize - self.add_checksums(run.bytes());
+        let mut cursor = run.terms_from(&[]);
+        while let Some(at) = &cursor {
+            for item in at.list().iter().flat_map(|list| list.footprint()) {
+                self.note(Term::field_of(at.term()), item);
+                left -= item.1;
+            }
+            cursor.take_if(|cursor| !cursor.advance());
         }
-        *self.0.entry((None, "dictionaries")).or_default() += left;
+        self.note(
+            None,
+            (if run.from().is_empty() { "dictionaries" } else { "dictionaries, and lists already swept" }, left),
+        );
+    }
+
+    /// Those of so many bytes of files. Gives their bytes.
+    fn add_checksums(&mut self, bytes: u64) -> usize {
+        let checksums = bytes as usize / LINE_BYTES * (LINE_BYTES - CONTENT_BYTES);
+        self.note(None, ("checksums", checksums));
+        checksums
+    }
+
+    fn note(&mut self, field: Option<FieldId>, (purpose, bytes): (&'static str, usize)) {
+        *self.0.entry((field, purpose)).or_default() += bytes as u64;
     }
 }

@@ -8,7 +8,7 @@
 use crate::Run;
 use crate::damage::{ensure_intact, evened, is_even, unevened};
 use crate::rank::ones;
-use crate::{Allowance, Grant, Segment};
+use crate::{Allowance, Grant, SortedRun};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -146,26 +146,27 @@ impl Sketches {
     }
 }
 
-/// A segment's terms in the fields that have been searched by their letters, by their prefixes.
+/// A run's terms in the fields that have been searched by their letters, by their prefixes.
 #[derive(Default)]
 pub struct TermsInMemory(Mutex<BTreeMap<Vec<u8>, Arc<Held>>>);
 
 type Held = OnceLock<Option<(Arc<Run>, Grant)>>;
 
-impl Segment {
-    /// A field's terms, unless they are too many, or there was no room for them.
+impl SortedRun {
+    /// A field's terms, unless they are too many, there was no room for them, or it is being swept.
     pub fn terms_in_memory(&self, prefix: &[u8], allowance: &Arc<Allowance>) -> Option<Arc<Run>> {
         let read = || {
             let (mut run, mut words, mut bytes) = (Run::default(), 0, 0);
             let mut cursor = self.terms_from(prefix);
-            while let Some(at) = cursor.as_mut().filter(|cursor| cursor.term.starts_with(prefix)) {
-                (words, bytes) = (words + 1, bytes + at.term.len());
-                (words <= MAX_WORDS && bytes <= MAX_TEXT_BYTES).then(|| run.push(&at.term))?;
+            while let Some(at) = cursor.as_mut().filter(|cursor| cursor.term().starts_with(prefix)) {
+                (words, bytes) = (words + 1, bytes + at.term().len());
+                (words <= MAX_WORDS && bytes <= MAX_TEXT_BYTES).then(|| run.push(at.term()))?;
                 cursor.take_if(|cursor| !cursor.advance());
             }
             Some((Arc::new(run), allowance.grant(2 * bytes + BYTES_FOR_A_WORD * words)?))
         };
-        let held = self.terms_in_memory.0.lock().entry(prefix.to_vec()).or_default().clone();
+        self.is_whole().then_some(())?;
+        let held = self.header.terms_in_memory.0.lock().entry(prefix.to_vec()).or_default().clone();
         held.get_or_init(read).as_ref().map(|(run, _)| run.clone())
     }
 }

@@ -1,7 +1,7 @@
-//! Segments: the immutable parts, which are read in place from two mapped files.
+//! Segments and runs: the immutable parts, which are read in place from mapped files.
 //!
-//! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
-//! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`], [`payload`]). Both are
+//! A segment is one file, `N.rows`. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]). Its lists are in
+//! a run ([`sorted_run`]), whose files `N.terms` each have a dictionary ([`dictionary`]) and its postings ([`list`], [`payload`]). All are
 //! framed as [`mod@file`] describes, and read only through [`lines`], which verifies each read.
 //!
 //! Only `epochal-store` uses this crate. The public modules are what its memtables share with segments: columns, ranks, deletes,
@@ -44,6 +44,7 @@ mod features;
 mod field_copies;
 mod file;
 mod footprint;
+mod header;
 mod items;
 mod lines;
 mod list;
@@ -53,6 +54,8 @@ mod live_bitmap;
 mod live_docs;
 mod live_postings;
 mod map;
+mod member_rows;
+mod members;
 mod merged_terms;
 mod outliers;
 mod packing;
@@ -63,6 +66,7 @@ mod rewinds;
 mod row_finder;
 mod rows;
 mod rows_writer;
+mod sorted_run;
 mod stream;
 mod style;
 mod tallies;
@@ -72,26 +76,28 @@ mod weights;
 pub use arrays::RowArray;
 pub use block::{Decoded, Finder};
 pub use breaks::{Breaks, check_open};
-pub use build::{Input, Source, SourceColumn, SourceTerms, build};
+pub use build::{Input, Source, SourceColumn, SourceTerms, build_own_run, build_rows, build_slab, terms_of};
 pub use codes::{CodeRanges, Encoding};
 pub use covered::ListValues;
 pub use damage::Damage;
-pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
 pub use extremes::Extremes;
 pub use features::{CHUNK, Feature, FeatureWriter, Features};
 pub use file::{Format, Soundness, check_file, copy_stored};
 pub use footprint::Footprint;
+pub use header::build_header;
 pub use interner::Key;
 pub use items::{each_item, mask_in};
 pub use lines::CONTENT_BYTES;
 pub use list::{List, ListBounds};
 pub use list_writer::ListWriter;
-pub use live_bitmap::{LiveBitmap, RUN};
+pub use live_bitmap::{Fates, LiveBitmap, RUN};
 pub use live_postings::{Allowance, Grant, LeftBehind, LiveView};
 pub use mask::{Mask, Masks};
+pub use members::{Member, Members, Ordinals, Translation};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
-pub use rows::Cells;
+pub use rows::{Cells, Layout};
+pub use sorted_run::{Header, Located, RunCursor, Slab, SortedRun};
 pub use style::Style;
 pub use tallies::{Recalled, Tally};
 pub use term_run::Run;
@@ -99,15 +105,11 @@ pub use term_run::Run;
 use crate::column::ColumnKey;
 use crate::deletes::{Deletes, RowSet};
 use crate::vocabulary::Vocabulary;
-use crate::{letters::TermsInMemory, ordinal_maps::OrdinalMaps};
 use blobs::Codebook;
 use bytes::Bytes;
-use dictionary::{Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use live_docs::LiveDocs;
-use live_postings::LivePostings;
-use merged_terms::SegmentTerms;
 use rows::Rows;
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -122,91 +124,55 @@ pub const BLOCK: usize = 128;
 pub const SUPERBLOCK: usize = 32;
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
-const SPAN: u64 = u32::MAX as u64;
+pub const SPAN: u64 = u32::MAX as u64;
 
-/// Where memory is short, so much of a list is read when it is opened. Of a longer one, a search needs only parts.
-const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
-
-/// Live docs take nearly half of a byte for each seq, and one partition of many has few of those. Nor do they save much on a row that is
+/// Live docs take over a bit for each seq, and one partition of many has few of those. Nor do they save much on a row that is
 /// read for its blob.
 const MAX_SEQS_PER_LIVE_BLOB: u64 = 6;
 
 pub struct Segment {
     pub id: u64,
-    pub rows: Rows,
+    pub rows: Arc<Rows>,
     pub deletes: Deletes,
     /// Unless the rows are far apart.
     pub live_docs: Option<LiveDocs>,
-    pub live_postings: LivePostings,
-    pub ordinal_maps: OrdinalMaps,
-    pub terms_in_memory: TermsInMemory,
     /// What the numbers in its features stand for. It serves the older segments of the table too. A salvage has none.
     pub vocabulary: OnceLock<Arc<Vocabulary>>,
-    dictionary: Dictionary,
+    /// If this process has rewritten it without its lists, it lacks the rows that were dead at this epoch.
+    pub whole_since: Epoch,
     weights: Weights,
 }
 
 impl Segment {
+    pub fn file_name(id: u64) -> String {
+        let [rows, _] = file_names(id);
+        rows
+    }
+
     pub fn open(dir: &Dir, id: u64, soundness: Soundness) -> io::Result<Segment> {
-        let [rows, terms] = file_names(id);
-        let segment = Segment::new(id, Rows::open(dir, &rows, soundness)?, Dictionary::open(dir, &terms, soundness)?);
-        // A salvage merges nothing, and must not fail for damage that it can do without reading.
-        Ok(if soundness == Soundness::InPart { segment } else { segment.weighed() })
-    }
-
-    /// For a salvage that has lost the other file. The rows can be listed, but not found by their terms.
-    pub fn open_rows_alone(dir: &Dir, id: u64) -> io::Result<Segment> {
-        let [rows, terms] = file_names(id);
-        Ok(Segment::new(id, Rows::open(dir, &rows, Soundness::InPart)?, Dictionary::lost(&terms)))
-    }
-
-    /// Whether a segment's files end with these [`Segment::checksums`], or with the first of them.
-    pub fn is_saved_with(dir: &Dir, id: u64, checksums: &[u64]) -> io::Result<bool> {
-        let ends_with = |(name, checksum): (&String, &u64)| Ok(dir.map(name)?.ends_with(&checksum.to_le_bytes()));
-        file_names(id)
-            .iter()
-            .zip(checksums)
-            .map(ends_with)
-            .try_fold(true, |all, this: io::Result<bool>| Ok(all & this?))
-    }
-
-    fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
+        let rows = Arc::new(Rows::open(dir, &Segment::file_name(id), soundness)?);
         let mut deletes = Deletes::default();
         deletes.grow(rows.len());
         let is_sparse = rows.seqs().end - rows.seqs().start > MAX_SEQS_PER_LIVE_BLOB * u64::from(rows.len());
-        let words = rows.rank_words().filter(|_| !(is_sparse && rows.has_blobs()));
-        let live_docs = words.map(|words| LiveDocs::new(rows.seqs().start, words));
-        Segment {
-            id,
-            live_postings: LivePostings::default(),
-            ordinal_maps: OrdinalMaps::default(),
-            terms_in_memory: TermsInMemory::default(),
-            vocabulary: OnceLock::new(),
-            rows,
-            deletes,
-            live_docs,
-            dictionary,
-            weights: Weights::default(),
-        }
+        let has_live_docs = !(is_sparse && rows.has_blobs());
+        let live_docs = has_live_docs.then(|| LiveDocs::new(rows.seqs().start, rows.ranks(), &rows.file)).flatten();
+        // A salvage merges nothing, and must not fail for damage that it can do without reading.
+        let weights = if soundness == Soundness::InPart { Weights::default() } else { Weights::sample(&rows) };
+        Ok(Segment { id, rows, deletes, live_docs, vocabulary: OnceLock::new(), whole_since: Epoch(0), weights })
     }
 
-    fn weighed(self) -> Segment {
-        Segment { weights: Weights::sample(&self.rows, &self.dictionary), ..self }
-    }
-
-    /// About what share of its bytes, other than debts, are of these rows.
+    /// About what share of its bytes are of these rows.
     pub fn share_of(&self, rows: &RowSet) -> f64 {
         self.weights.share_of(rows, self.rows.len())
     }
 
-    /// The names and contents of its files.
-    pub fn files(&self) -> [(String, Bytes); 2] {
-        let [rows, terms] = file_names(self.id);
-        [(rows, self.rows.file.stored().clone()), (terms, self.dictionary.file.stored().clone())]
+    /// The name and the contents of its file.
+    pub fn file(&self) -> (String, Bytes) {
+        (Segment::file_name(self.id), self.rows.file.stored().clone())
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.rows.file.stored().len() + self.dictionary.file.stored().len()) as u64
+        self.rows.file.stored().len() as u64
     }
 
     /// What it keeps in the heap for its rows and seqs, however little it is read or edited.
@@ -214,21 +180,24 @@ impl Segment {
         self.deletes.heap_bytes() + self.live_docs.as_ref().map_or(0, LiveDocs::heap_bytes)
     }
 
-    /// See [`Dictionary::debt_bytes`].
-    pub fn debt_bytes(&self) -> u64 {
-        self.dictionary.debt_bytes()
-    }
-
-    /// The checksums that its files end with.
-    pub fn checksums(&self) -> [u64; 2] {
-        [self.rows.checksum, self.dictionary.checksum]
-    }
-
-    /// Kills those of these rows that are here.
-    pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
+    /// Kills those of these ascending seqs that are here, given its `settled` deletes, and tells the runs that have its lists.
+    pub fn kill<'h>(&self, seqs: &[Seq], epoch: Epoch, settled: &RowSet, runs: impl Iterator<Item = &'h Header>) {
+        let start = self.rows.seqs().start;
+        let tell = |died: &[u32]| {
+            for Header { rows, live_postings, .. } in runs {
+                let shift = start.wrapping_sub(rows.seqs().start) as u32;
+                live_postings.kill(died.iter().map(|offset| offset.wrapping_add(shift)), epoch, rows);
+            }
+        };
         let rows = match &self.live_docs {
-            Some(live_docs) => live_docs.kill(seqs, epoch, |died| self.live_postings.kill(died, epoch, &self.rows)),
-            None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
+            Some(live_docs) => live_docs.kill(seqs, epoch, tell),
+            None => {
+                let mut found = Vec::from_iter(seqs.iter().filter_map(|&seq| Some((seq, self.rows.find(seq)?))));
+                found.dedup();
+                found.retain(|&(_, row)| !self.deletes.has(row) && !settled.contains(row));
+                tell(&Vec::from_iter(found.iter().map(|(seq, _)| (seq - start) as u32)));
+                found.into_iter().map(|(_, row)| row).collect()
+            }
         };
         self.deletes.kill_all(&rows, epoch);
     }
@@ -236,7 +205,6 @@ impl Segment {
     /// Takes over a delete from a part that this segment replaces.
     pub fn inherit_delete(&self, row: RowId, epoch: Epoch) {
         self.deletes.kill(row, epoch);
-        self.live_postings.inherit_delete(epoch);
         self.live_docs.iter().for_each(|live_docs| live_docs.doubt(row));
     }
 
@@ -244,51 +212,9 @@ impl Segment {
     pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
         self.live_docs.iter().for_each(|live_docs| live_docs.settle(dead, known, epoch));
     }
-
-    /// Starts the first cache miss of a lookup, which is the only one if the term is absent.
-    pub fn prefetch(&self, key: Key<'_>) {
-        self.dictionary.prefetch(key, 0);
-    }
-
-    /// Drops the keys that are certainly not here, and brings what the others' lookups will read into the cache.
-    pub fn sift<T>(&self, keys: &mut Vec<(T, Key<'_>)>) {
-        keys.iter().for_each(|&(_, key)| self.dictionary.prefetch(key, 0));
-        keys.retain(|&(_, key)| self.dictionary.may_have(key));
-        (1..LOOKUP_STEPS).for_each(|step| keys.iter().for_each(|&(_, key)| self.dictionary.prefetch(key, step)));
-    }
-
-    /// Brings what a lookup will read in each of these segments into the cache, with their misses overlapping.
-    pub fn warm<'a>(segments: impl Iterator<Item = &'a Segment> + Clone, key: Key<'_>) {
-        for step in 0..LOOKUP_STEPS {
-            segments.clone().for_each(|segment| segment.dictionary.prefetch(key, step));
-        }
-    }
-
-    pub fn locate(&self, key: Key<'_>) -> Option<Located> {
-        self.dictionary.find(key)
-    }
-
-    /// For tests of damage.
-    pub fn flip_head(&self) {
-        self.dictionary.flip_head();
-    }
-
-    pub fn list_at(&self, located: Located) -> Option<List<'_>> {
-        self.dictionary.file.will_need(located.start..located.end.min(located.start + MAX_READ_AHEAD_BYTES));
-        List::new(&self.rows, &self.dictionary.file, located)
-    }
-
-    pub fn list(&self, key: Key<'_>) -> Option<List<'_>> {
-        self.list_at(self.locate(key)?)
-    }
-
-    /// A cursor on the first term that is not below this one, if there is any.
-    pub fn terms_from(&self, start: &[u8]) -> Option<DictionaryCursor<'_>> {
-        let mut cursor = self.dictionary.cursor();
-        (cursor.advance() && cursor.seek(start)).then_some(cursor)
-    }
 }
 
+/// Those of a segment's rows and of its own run.
 pub fn file_names(id: u64) -> [String; 2] {
     ["rows", "terms"].map(|kind| format!("{id:08}.{kind}"))
 }
@@ -320,9 +246,5 @@ impl Source for Segment {
 
     fn vocabulary_changes(&self) -> Vec<u8> {
         self.rows.vocabulary_changes()
-    }
-
-    fn source_terms(&self) -> impl SourceTerms {
-        SegmentTerms::new(self)
     }
 }

@@ -37,6 +37,7 @@ impl Buffer {
 type Line = [u8; LINE_BYTES];
 
 /// A mapped file.
+#[derive(Clone)]
 pub struct Lines {
     stored: Bytes,
     name: Box<str>,
@@ -151,6 +152,14 @@ impl Lines {
         let value = black_box(fixed_at(&self.stored, number * LINE_BYTES + offset, width));
         self.check(number, self.line(number));
         value
+    }
+
+    /// One line, whose contents come first.
+    #[inline(always)]
+    pub fn copy_of_line(&self, number: usize) -> [u8; LINE_BYTES] {
+        let copy = black_box(*self.line(number));
+        self.check(number, &copy);
+        copy
     }
 
     /// For reading numbers that may lie close together.

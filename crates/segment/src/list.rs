@@ -257,9 +257,9 @@ impl<'a> List<'a> {
         places.into_iter().filter_map(|place| (place as usize).checked_sub(1)).collect()
     }
 
-    /// Where it is in the file, which tells it from the segment's other lists of more than one posting.
+    /// Tells it from the run's other lists of more than one posting. A run gains no slab once it has lost any, so no address comes twice.
     pub fn position(&self) -> usize {
-        self.start
+        self.file.stored().as_ptr().addr() + self.start
     }
 
     /// A column's extremes, if they are stored.

@@ -2,7 +2,7 @@
 
 use super::Style;
 use super::block::{self, Block, OVERREAD};
-use super::block_rows::BlockRows;
+use super::block_rows::ListRows;
 use super::extremes::{self, EndLayout, ExtremesWriter};
 use super::list::{SKIP_BYTES, has_bounds, has_summary};
 use super::map::{self, MapWriter};
@@ -31,7 +31,7 @@ pub struct Stretch<'a> {
 pub struct ListEncoder<'a> {
     rows: &'a Rows,
     style: Style,
-    block_rows: BlockRows<'a>,
+    pub block_rows: ListRows<'a>,
     pub payload: PayloadWriter<'a>,
     columns: Vec<Column<'a>>,
     /// The places of those that a block reads, by [`plan_of`] its list.
@@ -56,7 +56,8 @@ fn plan_of(Contents { is_long, has_values, .. }: Contents, has_bounds: bool) -> 
 }
 
 impl<'a> ListEncoder<'a> {
-    pub fn new(rows: &'a Rows, style: Style, dir: &Dir) -> ListEncoder<'a> {
+    pub fn new(block_rows: ListRows<'a>, style: Style, dir: &Dir) -> ListEncoder<'a> {
+        let rows = block_rows.header();
         let payload = PayloadWriter::new(rows, style, dir);
         let column = |cells: Cells<'a>| {
             let extremes = extremes::is_kept_for(cells.layout).then(Default::default);
@@ -73,7 +74,7 @@ impl<'a> ListEncoder<'a> {
         ListEncoder {
             rows,
             style,
-            block_rows: BlockRows::new(rows),
+            block_rows,
             payload,
             columns: rows.columns().map(column).collect(),
             plans,
@@ -147,7 +148,9 @@ impl<'a> ListEncoder<'a> {
             let Column { cells, of_blocks, of_superblocks, extremes } = &mut self.columns[place];
             let layout = cells.layout;
             let bounds = if layout.list().is_some() {
-                bounds_of_lists(cells, self.block_rows.rows())
+                let mut bounds = reversed(layout.bounds);
+                bounds.missing = self.block_rows.each_value(cells, |value| bounds.include(value));
+                bounds
             } else {
                 let fields = self.block_rows.fields(layout);
                 self.payload.add(contents, place, layout, fields);
@@ -226,14 +229,4 @@ fn bounds_of_fields(layout: &Layout, fields: &[u64]) -> Bounds {
         Some((min, max)) => Bounds { min, max, missing },
         None => Bounds { missing, ..reversed(layout.bounds) },
     }
-}
-
-fn bounds_of_lists(cells: &Cells<'_>, rows: &[RowId]) -> Bounds {
-    rows.iter().for_each(|&row| cells.prefetch(row));
-    let mut bounds = reversed(cells.layout.bounds);
-    let mut window = cells.window();
-    for &row in rows {
-        bounds.missing |= !cells.each_value(&mut window, row, |value| bounds.include(value));
-    }
-    bounds
 }

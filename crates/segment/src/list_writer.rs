@@ -4,7 +4,7 @@
 //! are fetched. A long one is encoded a superblock at a time.
 
 use super::Style;
-use super::block_rows::prefetch_record;
+use super::block_rows::ListRows;
 use super::dictionary::DictionaryWriter;
 use super::features::FeatureWriter;
 use super::file::Format;
@@ -88,12 +88,21 @@ impl Postings {
 }
 
 impl<'a> ListWriter<'a> {
-    pub fn new(rows: &'a Rows, dictionary: DictionaryWriter<'a>, style: Style, dir: &Dir) -> ListWriter<'a> {
+    pub(super) fn new(
+        source: ListRows<'a>,
+        dictionary: DictionaryWriter<'a>,
+        style: Style,
+        dir: &Dir,
+    ) -> ListWriter<'a> {
+        let rows = source.header();
         ListWriter {
             rows,
-            row_finder: RowFinder::new(rows),
+            row_finder: match source {
+                ListRows::Own(_) => RowFinder::new(rows),
+                ListRows::Members(members, _) => RowFinder::of_members(members),
+            },
             dictionary,
-            encoder: ListEncoder::new(rows, style, dir),
+            encoder: ListEncoder::new(source, style, dir),
             found: Found::NONE,
             features: FeatureWriter::default(),
             min_featured_postings: style.min_featured_postings(rows.len(), dir),
@@ -171,7 +180,7 @@ impl<'a> ListWriter<'a> {
         let contents = if len > 0 { self.choose() } else { Contents::default() };
         if contents.has_values && self.rows.covered.short.bits > 0 {
             let rows = self.postings.rows[self.start..].iter().take(FEW_ROWS);
-            rows.for_each(|&row| prefetch_record(self.rows, row));
+            rows.for_each(|&row| self.encoder.block_rows.prefetch(row));
         }
         let bytes = &mut self.queued_bytes;
         assert_eq!(self.attachments.len(), len * usize::from(contents.attachment_bytes), "all or none have one");
@@ -188,6 +197,12 @@ impl<'a> ListWriter<'a> {
         self.queue.push(Queued { head: self.head, net, contents, len: len as u32, feature_bytes, term_bytes });
         self.start += len;
         if self.queue.len() < MAX_QUEUED { Ok(()) } else { self.write_queue() }
+    }
+
+    /// About how many it has written.
+    #[inline]
+    pub(super) fn bytes(&self) -> usize {
+        self.dictionary.out.position() + self.queued_bytes.len()
     }
 
     /// Completes the file and syncs it.

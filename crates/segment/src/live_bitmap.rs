@@ -56,16 +56,20 @@ impl LiveBitmap {
         size_of_val(&self.words[..]) + size_of_val(&self.doubts[..])
     }
 
-    /// Tells of the `wanted` places of a run.
+    /// Tells of the `wanted` places of a run of offsets, of which the segment's first is `start`.
     #[inline]
-    pub fn look_up(&self, offsets: &[u32; RUN], wanted: u64) -> Fates {
+    pub fn look_up(&self, offsets: &[u32; RUN], start: u32, wanted: u64) -> Fates {
         // With these in registers, the loops need not read them again after each atomic load.
         let words = &self.words[..];
         let doubts = &self.doubts[..];
         let last = words.len().checked_sub(1).expect("there is a word for the seqs outside");
         let word_of = |offset: u32| last.min((offset / LIVE_SPAN) as usize);
-        let is_alive = |offset: u32| u64::from(words[word_of(offset)].contains(offset % LIVE_SPAN));
+        let is_alive = |offset: u32| {
+            let offset = offset.wrapping_sub(start);
+            u64::from(words[word_of(offset)].contains(offset % LIVE_SPAN))
+        };
         let is_doubted = |offset: u32| {
+            let offset = offset.wrapping_sub(start);
             u64::from(doubts.get((offset / DOUBT_SPAN) as usize).is_some_and(|it| it.contains(offset / WORD_SPAN)))
         };
 
@@ -79,9 +83,9 @@ impl LiveBitmap {
 
     /// Starts loading what the `wanted` places of a run will need. Their offsets ascend.
     #[inline]
-    pub fn prefetch_run(&self, offsets: &[u32; RUN], wanted: u64) {
+    pub fn prefetch_run(&self, offsets: &[u32; RUN], start: u32, wanted: u64) {
         let Some(last) = wanted.checked_ilog2() else { return };
-        let word_at = |place: u32| (offsets[place as usize % RUN] / LIVE_SPAN) as usize;
+        let word_at = |place: u32| (offsets[place as usize % RUN].saturating_sub(start) / LIVE_SPAN) as usize;
         let words = word_at(wanted.trailing_zeros())..word_at(last) + WORDS_PER_LINE;
         let doubt_at = |word: usize| word * LIVE_SPAN as usize / DOUBT_SPAN as usize;
         let doubts = (doubt_at(words.start)..doubt_at(words.end) + WORDS_PER_LINE).step_by(WORDS_PER_LINE);
@@ -94,6 +98,12 @@ impl LiveBitmap {
         } else {
             ones(wanted).for_each(|place| prefetch(&self.words, word_at(place)));
         }
+    }
+
+    /// As [`contains`](Self::contains), for any offset.
+    #[inline(always)]
+    pub fn has(&self, offset: u32) -> bool {
+        self.words[((offset / LIVE_SPAN) as usize).min(self.words.len() - 1)].contains(offset % LIVE_SPAN)
     }
 
     /// Whether an offset within the segment has a row that has not died.
@@ -111,6 +121,7 @@ impl LiveBitmap {
         }
     }
 
+    #[inline(always)]
     pub fn prefetch(&self, offset: u32) {
         prefetch(&self.words, (offset / LIVE_SPAN) as usize);
     }

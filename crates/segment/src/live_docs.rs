@@ -1,13 +1,14 @@
 //! What memory can tell about a seq without a lock: its row, and nearly always whether that is alive.
 //!
 //! [`Deletes`](crate::deletes::Deletes) are exact for every epoch, but they go by row, and a recent one takes another
-//! look to find its epoch. Yet nearly all snapshots are fresh. So `LiveDocs` keeps a copy of the rank words, and a
-//! [`LiveBitmap`]. A row is *doubtful* if it has died lately, and *gone* if that was a while ago. Only the dead rows near a
+//! look to find its epoch. Yet nearly all snapshots are fresh. So `LiveDocs` keeps a [`LiveBitmap`], beside the segment's
+//! ranks. A row is *doubtful* if it has died lately, and *gone* if that was a while ago. Only the dead rows near a
 //! doubtful one need the exact answer.
 
 use super::live_bitmap::{LiveBitmap, RUN};
+use super::{lines::Lines, ranks::Ranks};
 use crate::checked::Checked;
-use crate::codec::{gallop, prefetch, read_ahead};
+use crate::codec::{gallop, prefetch};
 use crate::damage::{evened, unevened};
 use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
@@ -15,7 +16,6 @@ use crate::{RowId, mask};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -23,15 +23,16 @@ use std::sync::atomic::Ordering::Relaxed;
 const DOUBTFUL_EPOCHS: u64 = 64;
 /// How many seqs ahead a kill starts its cache misses.
 const AHEAD: usize = 24;
-/// No segment has so many rows that their count takes this bit.
-const PARITY_BIT: u32 = 63;
 
 /// An epoch, and the offsets that it killed.
 type Kills = (Epoch, Vec<u32>);
 
 pub struct LiveDocs {
     base: Seq,
-    words: Vec<Word>,
+    /// The highest that has a row.
+    last_offset: u32,
+    ranks: Ranks,
+    file: Lines,
     live: LiveBitmap,
     /// The epoch by which all rows that are gone had died. It rises before their bits are set.
     gone_by: AtomicU64,
@@ -46,6 +47,8 @@ struct Doubts {
     inherited: Vec<u32>,
     /// How many each word has, under a bit of parity.
     counts: Vec<u8>,
+    /// The word that had the last of the inherited. They mostly ascend.
+    last_word: usize,
 }
 
 impl Doubts {
@@ -60,33 +63,19 @@ impl Doubts {
     }
 }
 
-/// See [`RankWords`](crate::rank::RankWords). It has a bit of parity too.
-struct Word {
-    ranks: u64,
-}
-
-impl Word {
-    fn new(ranks: u64) -> Word {
-        Word { ranks: evened(ranks, PARITY_BIT) }
-    }
-
-    #[inline]
-    fn ranks(&self) -> u64 {
-        unevened(self.ranks, PARITY_BIT, "the set of a segment's rows")
-    }
-}
-
 impl LiveDocs {
-    pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> LiveDocs {
-        // The last word stands for all seqs outside the segment.
-        let words: Vec<Word> = rank_words.chain([0]).map(Word::new).collect();
-        let live = LiveBitmap::new(words.iter().map(|word| word.ranks() as u32));
-        let doubts = Doubts { recent: VecDeque::new(), inherited: Vec::new(), counts: vec![0; words.len()] };
-        LiveDocs { base, words, live, gone_by: 0.into(), doubts: doubts.into() }
+    /// `None` if the ranks are sparse, or there are no rows.
+    pub fn new(base: Seq, ranks: Ranks, file: &Lines) -> Option<LiveDocs> {
+        let last_word = ranks.len_in_words().checked_sub(1)?;
+        let last_offset = last_word as u32 * WORD_SPAN + (ranks.word(file, last_word) as u32).ilog2();
+        let live = LiveBitmap::new(ranks.words(file)?.map(|word| word as u32));
+        let doubts =
+            Doubts { recent: VecDeque::new(), inherited: Vec::new(), counts: vec![0; last_word + 1], last_word: 0 };
+        Some(LiveDocs { base, last_offset, ranks, file: file.clone(), live, gone_by: 0.into(), doubts: doubts.into() })
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&self.words[..]) + self.live.heap_bytes() + self.doubts.lock().counts.len()
+        self.live.heap_bytes() + self.doubts.lock().counts.len()
     }
 
     /// Replaces `out` with `make(row, is_alive)` for each seq, taking any that may be doubtful to be alive. Returns the places
@@ -104,29 +93,27 @@ impl LiveDocs {
         }
         out.clear();
         out.reserve(seqs.len());
-        let words = &self.words[..];
-        let row_at = |offset: u32| rank::rows_before(words[place(offset.into(), words)].ranks(), offset % WORD_SPAN);
         let mut runs = seqs.chunks(RUN).map(|seqs| {
             let mut offsets = [0; RUN];
             for (offset, seq) in offsets.iter_mut().zip(seqs) {
                 *offset = seq.wrapping_sub(self.base).min(u32::MAX.into()) as u32;
-                prefetch(words, (*offset / WORD_SPAN) as usize);
+                self.prefetch_rank(*offset);
             }
-            self.live.prefetch_run(&offsets, mask::first(seqs.len()) as u64);
+            self.live.prefetch_run(&offsets, 0, mask::first(seqs.len()) as u64);
             (offsets, seqs.len())
         });
         let mut doubtful = Vec::new();
         let mut next = runs.next();
         while let Some((offsets, len)) = std::mem::replace(&mut next, runs.next()) {
-            let fates = self.live.look_up(&offsets, mask::first(len) as u64);
+            let fates = self.live.look_up(&offsets, 0, mask::first(len) as u64);
             let mut standing = fates.alive;
             for at in ones(fates.doubtful).map(|at| at as usize) {
-                if let Some(row) = rank::row_in_word(words[place(offsets[at].into(), words)].ranks(), offsets[at]) {
+                if let Some(row) = self.row(offsets[at].into()) {
                     doubtful.push((out.len() + at, row));
                     standing |= 1 << at;
                 }
             }
-            out.extend((0..len).map(|at| make(row_at(offsets[at]), standing >> at & 1 == 1)));
+            out.extend((0..len).map(|at| make(self.rank(offsets[at]).0, standing >> at & 1 == 1)));
         }
         self.serves(epoch).then_some(doubtful)
     }
@@ -143,20 +130,10 @@ impl LiveDocs {
         self.gone_by.load(Relaxed) <= epoch.0
     }
 
-    /// Visits the rows of seqs that are known to have one, dead or alive.
+    /// Its bitmap, in which a row's bit is set only if it is alive at every epoch.
     #[inline]
-    pub fn each_row(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
-        for run in self.read_ahead(seqs) {
-            for offset in seqs[run].iter().map(|seq| (seq - self.base) as u32) {
-                each(rank::rows_before(self.words[(offset / WORD_SPAN) as usize].ranks(), offset % WORD_SPAN));
-            }
-        }
-    }
-
-    #[inline]
-    fn read_ahead(&self, seqs: &[Seq]) -> impl Iterator<Item = Range<usize>> {
-        let base = self.base;
-        read_ahead(seqs, &self.words, move |seq| (seq.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize)
+    pub fn bitmap(&self) -> &LiveBitmap {
+        &self.live
     }
 
     /// Takes note of an epoch's kills, and returns their rows. It shows the offsets of those that had been alive.
@@ -177,14 +154,15 @@ impl LiveDocs {
         offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
             for &seq in seqs {
-                prefetch(&self.words, self.place(seq));
-                prefetch(&doubts.counts, self.place(seq));
-                self.live.prefetch(seq.wrapping_sub(self.base) as u32);
+                let offset = seq.wrapping_sub(self.base) as u32;
+                self.prefetch_rank(offset);
+                prefetch(&doubts.counts, (offset / WORD_SPAN) as usize);
+                self.live.prefetch(offset);
             }
             for &seq in seqs {
-                let offset = seq.wrapping_sub(self.base) as u32;
-                if let Some(row) = rank::row_in_word(self.words[self.place(seq)].ranks(), offset) {
-                    offsets.extend(self.mark_doubtful(offset, doubts));
+                let offset = seq.wrapping_sub(self.base);
+                if let Some(row) = self.row(offset) {
+                    offsets.extend(self.mark_doubtful(offset as u32, doubts));
                     rows.push(row);
                 }
             }
@@ -196,8 +174,8 @@ impl LiveDocs {
 
     /// Takes note of a row that died no later than the next kill.
     pub fn doubt(&self, row: RowId) {
-        let offset = rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks(), row);
         let doubts = &mut *self.doubts.lock();
+        let offset = self.offset_of(row, &mut doubts.last_word).expect("the row is in the segment");
         let doubtful = self.mark_doubtful(offset, doubts);
         doubts.inherited.extend(doubtful);
     }
@@ -208,12 +186,8 @@ impl LiveDocs {
         // Few rows die between two checkpoints, so this goes from one of those to the next.
         let mut word = 0;
         for row in dead.difference(known) {
-            let first_row = |word: usize| rank::rows_before(self.words[word].ranks(), 0);
-            word = gallop(word + 1, self.words.len() - 1, |later| first_row(later) <= row) - 1;
-            let bit = ones(self.words[word].ranks() & u64::from(u32::MAX)).nth((row - first_row(word)) as usize);
-            let Some(bit) = bit else { break };
+            let Some(offset) = self.offset_of(row, &mut word) else { break };
             // As a rule it has been gone for some time.
-            let offset = word as u32 * WORD_SPAN + bit;
             if self.live.contains(offset) {
                 self.live.remove(offset, 1);
             }
@@ -230,22 +204,42 @@ impl LiveDocs {
         })
     }
 
+    /// That of a row, which is looked for from a word on, unless it is before that. The word becomes the row's.
+    fn offset_of(&self, row: RowId, word: &mut usize) -> Option<u32> {
+        let first_row = |word: usize| self.rank(word as u32 * WORD_SPAN).0;
+        let from = if first_row(*word) <= row { *word } else { 0 };
+        *word = gallop(from + 1, self.ranks.len_in_words(), |later| first_row(later) <= row) - 1;
+        let bits = self.ranks.word(&self.file, *word);
+        let bit = ones(bits & u64::from(u32::MAX)).nth((row - rank::rows_before(bits, 0)) as usize)?;
+        Some(*word as u32 * WORD_SPAN + bit)
+    }
+
     #[inline]
-    fn place(&self, seq: Seq) -> usize {
-        place(seq.wrapping_sub(self.base), &self.words)
+    fn row(&self, offset: u64) -> Option<RowId> {
+        (offset <= self.last_offset.into()).then(|| self.ranks.row(&self.file, offset))?
+    }
+
+    /// An offset beyond the segment has that of the last.
+    #[inline(always)]
+    fn rank(&self, offset: u32) -> (RowId, bool) {
+        self.ranks.rank(&self.file, offset.min(self.last_offset).into())
+    }
+
+    #[inline(always)]
+    fn prefetch_rank(&self, offset: u32) {
+        self.file.prefetch_line(self.ranks.position(offset.min(self.last_offset).into()));
     }
 }
 
-#[inline]
-fn place(offset: u64, words: &[Word]) -> usize {
-    (offset / u64::from(WORD_SPAN)).min(words.len() as u64 - 1) as usize
+#[cfg(test)]
+fn live_docs_of(base: Seq, offsets: &[u32]) -> LiveDocs {
+    let (ranks, file) = Ranks::of(offsets);
+    LiveDocs::new(base, ranks, &file).unwrap()
 }
 
 #[test]
 fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
-    let mut ranks = rank::RankWords::default();
-    [0, 5, 100].into_iter().for_each(|offset| ranks.push(offset));
-    let live_docs = LiveDocs::new(1000, ranks.words.into_iter());
+    let live_docs = live_docs_of(1000, &[0, 5, 100]);
     let living = |epoch, exactly_dead: &[RowId]| {
         let seqs = [999, 1000, 1001, 1005, 1100, 5000];
         let mut rows = Vec::new();
@@ -268,13 +262,18 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 
 #[test]
 fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
-    let flips: [fn(&mut LiveDocs); 2] = [|it| it.words[0].ranks ^= 1 << 32, |it| it.live.flip(0)];
+    let flip_rank = |it: &mut LiveDocs| {
+        let mut stored = it.file.stored().to_vec();
+        stored[56] ^= 1;
+        it.file = Lines::new("ranks", stored.into());
+    };
+    let flips: [fn(&mut LiveDocs); 2] = [flip_rank, |it| it.live.flip(0)];
     for flip in flips {
-        let mut live_docs = LiveDocs::new(0, [1].into_iter());
+        let mut live_docs = live_docs_of(0, &[0]);
         flip(&mut live_docs);
         let read = || {
             live_docs.look_up(&[0], Epoch(1), |row, _| row, &mut Vec::new());
-            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 1).alive)
+            live_docs.with_live_bitmap(Epoch(1), |bitmap| bitmap.look_up(&[0; super::RUN], 0, 1).alive)
         };
         assert!(crate::Damage::catch(read).is_err());
     }
@@ -282,7 +281,7 @@ fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
 
 #[test]
 fn a_flipped_count_of_doubtful_rows_is_noticed_by_the_next_kill() {
-    let mut live_docs = LiveDocs::new(0, [1].into_iter());
+    let mut live_docs = live_docs_of(0, &[0]);
     live_docs.doubts.get_mut().counts[0] ^= 1;
     assert!(crate::Damage::catch(|| live_docs.kill(&[0], Epoch(2), |_| ())).is_err());
 }

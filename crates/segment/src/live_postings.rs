@@ -1,8 +1,8 @@
-//! Which postings of a segment's longest lists are alive, by their places, for the searches that count all of them.
+//! Which postings of a run's longest lists are alive, by their places, for the searches that count all of them.
 //!
 //! To ask the [live bitmap](super::live_bitmap) about a posting takes its offset, which is most of what counting it costs.
 //! But few of a list's rows die between two such searches. So the answers are kept, with the epoch that they are right
-//! for, and the segment logs its deletes. A search for a later epoch first clears the bits of those that came between. One
+//! for, and the run logs its deletes. A search for a later epoch first clears the bits of those that came between. One
 //! for an earlier epoch asks the rows of just those.
 //!
 //! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
@@ -14,7 +14,7 @@ use crate::damage::ensure_intact;
 use crate::tuning::counting::{LINES_PER_DELETE, MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::Epoch;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, Once};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -24,7 +24,7 @@ const ROWS_PER_LOGGED_DELETE: usize = 128;
 /// and so many are never too many.
 const FEW_DELETES: usize = 512;
 
-/// The memory that is left for the live postings of all of a store's segments.
+/// The memory that is left for the live postings of all of a store's runs.
 pub struct Allowance(AtomicUsize);
 
 /// Some of that, until it is dropped.
@@ -50,13 +50,12 @@ impl Drop for Grant {
     }
 }
 
-/// One segment's. Whoever holds a list's lock may take this one, but not the other way round.
-#[derive(Default)]
-pub struct LivePostings(Mutex<Contents>);
+/// One run's. Whoever holds a list's lock may take this one, but not the other way round.
+pub struct LivePostings(Mutex<Contents>, Once);
 
 #[derive(Default)]
 struct Contents {
-    /// By where each starts in the file, with the last epoch for which it was wanted.
+    /// By their [positions](List::position), with the last epoch for which it was wanted.
     lists: BTreeMap<usize, (Epoch, Arc<LiveList>)>,
     /// The offsets that were killed, oldest first. It has every delete after the epoch `logged_after`.
     log: VecDeque<u32>,
@@ -108,9 +107,15 @@ pub struct LeftBehind;
 type Masks = [Mask; SUPERBLOCK];
 type Alive = Checked<Masks>;
 
+impl Default for LivePostings {
+    fn default() -> LivePostings {
+        LivePostings(Mutex::default(), Once::new())
+    }
+}
+
 impl LivePostings {
     /// Takes note of the offsets that an epoch has killed, before any snapshot can show them.
-    pub fn kill(&self, offsets: &[u32], epoch: Epoch, rows: &Rows) {
+    pub fn kill(&self, offsets: impl Iterator<Item = u32>, epoch: Epoch, rows: &Rows) {
         let contents = &mut *self.0.lock();
         if contents.lists.is_empty() {
             *contents = Contents { logged_after: contents.logged_after.max(epoch), ..Contents::default() };
@@ -118,7 +123,7 @@ impl LivePostings {
         }
         let mut end = contents.position(contents.ends.len());
         let logged = end.deletes;
-        for &offset in offsets {
+        for offset in offsets {
             contents.log.push_back(offset);
             end = LogPosition { deletes: end.deletes + 1, checksum: end.checksum ^ offset };
         }
@@ -134,10 +139,9 @@ impl LivePostings {
         }
     }
 
-    /// Takes note that some row died at an epoch, before the segment could be read.
-    pub fn inherit_delete(&self, epoch: Epoch) {
-        let contents = &mut *self.0.lock();
-        contents.logged_after = contents.logged_after.max(epoch);
+    /// Takes note that it will be told of all kills after an epoch, unless it knows of an earlier such.
+    pub fn log_after(&self, epoch: Epoch) {
+        self.1.call_once(|| self.0.lock().logged_after = epoch);
     }
 
     /// A list's, brought up to an epoch, if there is room and that is worth it to a search that wants a share of its postings.

@@ -1,10 +1,9 @@
-//! A segment's terms and postings, as a merge reads them: from the first byte of the file to the last.
+//! A run's terms and postings, as a merge reads them: from the first byte of each slab to the last.
 
 use super::block::{Block, Decoded, OVERREAD};
-use super::dictionary::Cursor;
 use super::features::{CHUNK, Unpacked};
 use super::stream::Stream;
-use super::{List, ListWriter, Segment, SourceTerms};
+use super::{List, ListWriter, RunCursor, SortedRun, SourceTerms};
 use crate::codec::Shape;
 use crate::{BLOCK, SUPERBLOCK};
 use epochal_model::{Head, Seq};
@@ -13,9 +12,11 @@ use std::io;
 /// Up to this size, a list's blocks and features are read together.
 const MAX_JOINT_BYTES: usize = 32 << 10;
 
-pub struct SegmentTerms<'a> {
-    segment: &'a Segment,
-    cursor: Cursor<'a>,
+pub struct RunTerms<'a> {
+    run: &'a SortedRun,
+    cursor: RunCursor<'a>,
+    /// The place of the slab that the stream reads, from the first term on.
+    slab: Option<usize>,
     stream: Stream<'a>,
     // The block that is being offered.
     decoded: Decoded,
@@ -26,28 +27,30 @@ pub struct SegmentTerms<'a> {
     features: Unpacked,
 }
 
-impl<'a> SegmentTerms<'a> {
-    pub fn new(segment: &'a Segment) -> SegmentTerms<'a> {
-        SegmentTerms {
-            segment,
-            cursor: segment.dictionary.cursor(),
-            stream: Stream::new(&segment.dictionary.file),
+impl<'a> RunTerms<'a> {
+    /// `None` if it has no terms left.
+    pub fn new(run: &'a SortedRun) -> Option<RunTerms<'a>> {
+        Some(RunTerms {
+            run,
+            cursor: run.terms_from(&[])?,
+            slab: None,
+            stream: Stream::new(&run.slabs()[0].dictionary.file),
             decoded: [0; _],
             frequencies: Vec::new(),
             signatures: Vec::new(),
             features: Unpacked::default(),
-        }
+        })
     }
 
     /// For a list of one block, without signatures or attachments.
     #[inline]
     fn offer_short(&mut self, list: List<'a>, is_alone: bool, out: &mut ListWriter<'_>) -> io::Result<()> {
-        let SegmentTerms { cursor, stream, decoded, frequencies, features, .. } = self;
+        let RunTerms { cursor, stream, decoded, frequencies, features, .. } = self;
         let block_range = list.block_range(0);
-        let bytes = stream.read(block_range.start..cursor.entry.end);
+        let bytes = stream.read(block_range.start..cursor.entry().end);
         let offsets = decode(&Block::new(bytes, list.len), None, decoded, frequencies);
         out.offer(list.rows.seqs().start, offsets, frequencies)?;
-        if cursor.entry.feature_bytes == 0 || out.found.len == 0 {
+        if cursor.entry().feature_bytes == 0 || out.found.len == 0 {
             return Ok(());
         }
         let chunk = &bytes[block_range.len()..];
@@ -60,7 +63,7 @@ impl<'a> SegmentTerms<'a> {
     }
 
     fn offer_any(&mut self, list: List<'a>, out: &mut ListWriter<'_>) -> io::Result<()> {
-        let rest = list.block_range(0).start..self.cursor.entry.end;
+        let rest = list.block_range(0).start..self.cursor.entry().end;
         if rest.len() <= MAX_JOINT_BYTES {
             self.stream.read(rest);
         }
@@ -86,7 +89,7 @@ impl<'a> SegmentTerms<'a> {
         has_features: bool,
         out: &mut ListWriter<'_>,
     ) -> io::Result<()> {
-        let SegmentTerms { stream, decoded, frequencies, signatures, features, .. } = self;
+        let RunTerms { stream, decoded, frequencies, signatures, features, .. } = self;
         signatures.clear();
         list.payload().append_signatures(first / SUPERBLOCK, signatures);
         let attachment_bytes = list.payload().contents.attachment_bytes;
@@ -136,29 +139,35 @@ fn decode<'b>(block: &Block, previous: Option<u32>, decoded: &'b mut Decoded, fr
     &decoded[..block.len]
 }
 
-impl SourceTerms for SegmentTerms<'_> {
+impl SourceTerms for RunTerms<'_> {
     #[inline]
     fn advance(&mut self) -> Option<Head> {
-        self.cursor.advance().then(|| Head::of(&self.cursor.term))
+        if self.slab.is_some() && !self.cursor.advance() {
+            return None;
+        }
+        if self.slab.replace(self.cursor.slab) != Some(self.cursor.slab) {
+            self.stream = Stream::new(&self.run.slabs()[self.cursor.slab].dictionary.file);
+        }
+        Some(Head::of(self.cursor.term()))
     }
 
     #[inline]
     fn term(&self) -> &[u8] {
-        &self.cursor.term
+        self.cursor.term()
     }
 
     #[inline]
     fn net(&self) -> i64 {
-        self.cursor.entry.shape.net()
+        self.cursor.entry().shape.net()
     }
 
     #[inline]
     fn offer(&mut self, _: Seq, is_alone: bool, out: &mut ListWriter<'_>) -> io::Result<()> {
-        if let Shape::One { posting, .. } = self.cursor.entry.shape {
-            return out.offer(self.segment.rows.seq_of_posting(posting), &[0], &[]);
+        if let Shape::One { posting, .. } = self.cursor.entry().shape {
+            return out.offer(self.run.header.rows.seq_of_posting(posting), &[0], &[]);
         }
-        let payload = self.cursor.entry.payload;
-        match List::new(&self.segment.rows, &self.segment.dictionary.file, self.cursor.entry) {
+        let payload = self.cursor.entry().payload;
+        match List::new(&self.run.header.rows, self.stream.file, self.cursor.entry()) {
             None => Ok(()),
             Some(list)
                 if list.len > BLOCK

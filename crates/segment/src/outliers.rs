@@ -17,11 +17,11 @@ use std::io;
 const RUN_BITS: u32 = 8;
 const RUN_ROWS: u32 = 1 << RUN_BITS;
 /// An outlier takes two more cache misses to read, so a column has no more than this share of them.
-const MAX_SHARE: f64 = 0.04;
+pub const MAX_SHARE: f64 = 0.04;
 /// What the counts of a column's runs take, for each row.
 const BITS_FOR_RUNS: f64 = 24.0 / RUN_ROWS as f64;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Outliers {
     entries: Array,
     starts: Array,

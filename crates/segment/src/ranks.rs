@@ -1,20 +1,26 @@
 //! A segment's map from offsets to rows.
 
 use super::SPAN;
-use super::file::{Array, Output};
-use super::lines::Lines;
+use super::file::{Array, Format, Output};
+use super::lines::{CONTENT_BYTES, Lines};
 use crate::RowId;
-use crate::codec::bisect;
+use crate::codec::{bisect, fixed_at, u64_at};
 use crate::rank::{self, RankWords, WORD_SPAN};
 use serde::{Deserialize, Serialize};
 use std::io;
 
-#[derive(Serialize, Deserialize)]
+/// A line has so many bytes of bits, and then the number of rows before them.
+const BITS_BYTES: usize = CONTENT_BYTES - size_of::<RowId>();
+const LINE_SPAN: u32 = u8::BITS * BITS_BYTES as u32;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Ranks {
-    /// The words of [`RankWords`], if there is a row to a word or more.
+    /// The words of [`RankWords`], if there is a row to a word or more. Only before format 5.
     Dense(Array),
     /// Each row's offset, and for each value of `offset >> shift` the number of rows below it.
     Sparse { offsets: Array, buckets: Array, shift: u32 },
+    /// The bits of so many such words, with only one count for each line of the file. That takes 1.14 bits for a seq.
+    Lines { first_line: usize, words: usize },
 }
 
 impl Ranks {
@@ -22,7 +28,16 @@ impl Ranks {
         if span <= SPAN && span / u64::from(WORD_SPAN) <= rows.into() {
             let mut ranks = RankWords::default();
             offsets.for_each(|offset| ranks.push(offset as u32));
-            return out.array(u64::MAX, ranks.words).map(Ranks::Dense);
+            if out.format < Format::V5 {
+                return out.array(u64::MAX, ranks.words).map(Ranks::Dense);
+            }
+            out.pad_to(CONTENT_BYTES, 0);
+            let first_line = out.position() / CONTENT_BYTES;
+            for line in lines_of(&ranks.words) {
+                out.buffer.extend_from_slice(&line);
+                out.drain()?;
+            }
+            return Ok(Ranks::Lines { first_line, words: ranks.words.len() });
         }
         // Four to eight rows to a bucket.
         let shift = ((span / u64::from(rows)).ilog2() + 3).min(63);
@@ -36,62 +51,144 @@ impl Ranks {
         Ok(Ranks::Sparse { offsets, buckets: out.array(rows.into(), buckets)?, shift })
     }
 
-    /// The row at an offset within the segment's span.
+    /// How many rows come before an offset within the segment's span, and whether it has one.
+    #[inline(always)]
+    pub fn rank(&self, file: &Lines, offset: u64) -> (RowId, bool) {
+        match *self {
+            Ranks::Lines { first_line, .. } => {
+                let offset = offset as u32;
+                rank_in_line(&file.copy_of_line(first_line + (offset / LINE_SPAN) as usize), offset % LINE_SPAN)
+            }
+            Ranks::Dense(_) => {
+                let (word, bit) = (file.number(self.position(offset), 8), offset as u32 % WORD_SPAN);
+                (rank::rows_before(word, bit), word >> bit & 1 == 1)
+            }
+            Ranks::Sparse { ref offsets, ref buckets, shift } => sparse_rank(file, offsets, buckets, shift, offset),
+        }
+    }
+
+    /// The row at such an offset.
     #[inline]
     pub fn row(&self, file: &Lines, offset: u64) -> Option<RowId> {
-        match self {
-            Ranks::Dense(_) => rank::row_in_word(file.number(self.position(offset), 8), offset as u32),
-            Ranks::Sparse { offsets, buckets, shift } => {
-                let bucket = (offset >> shift) as usize;
-                let mut window = file.window();
-                let [from, to] = [bucket, bucket + 1].map(|bucket| buckets.get_near(&mut window, bucket) as usize);
-                let row = bisect(from, to, |row| offsets.get_near(&mut window, row) < offset);
-                (row < to && offsets.get_near(&mut window, row) == offset).then_some(row as RowId)
-            }
-        }
+        let (row, is_present) = self.rank(file, offset);
+        is_present.then_some(row)
     }
 
     /// The offset of a row.
     pub fn offset(&self, file: &Lines, row: RowId) -> u64 {
         match self {
-            Ranks::Dense(words) => rank::offset_of(words.len, |place| words.get(file, place), row).into(),
             Ranks::Sparse { offsets, .. } => offsets.get(file, row as usize),
+            _ => rank::offset_of(self.len_in_words(), |place| self.word(file, place), row).into(),
         }
     }
 
     /// The first offset from this one on that has a row.
     pub fn next_offset(&self, file: &Lines, from: u64) -> Option<u64> {
-        match self {
-            Ranks::Dense(words) => {
-                rank::next_offset(words.len, |place| words.get(file, place), from as u32).map(u64::from)
-            }
-            Ranks::Sparse { offsets, .. } => {
-                let row = bisect(0, offsets.len, |row| offsets.get(file, row) < from);
-                (row < offsets.len).then(|| offsets.get(file, row))
-            }
-        }
+        let Ranks::Sparse { offsets, .. } = self else {
+            return rank::next_offset(self.len_in_words(), |place| self.word(file, place), from as u32).map(u64::from);
+        };
+        let row = bisect(0, offsets.len, |row| offsets.get(file, row) < from);
+        (row < offsets.len).then(|| offsets.get(file, row))
     }
 
-    /// Where in the file `row` looks first.
-    #[inline]
+    /// Where in the file `rank` looks first.
+    #[inline(always)]
     pub fn position(&self, offset: u64) -> usize {
         match self {
+            Ranks::Lines { first_line, .. } => (first_line + (offset as u32 / LINE_SPAN) as usize) * CONTENT_BYTES,
             Ranks::Dense(words) => words.start + (offset / u64::from(WORD_SPAN)) as usize * 8,
             Ranks::Sparse { buckets, shift, .. } => buckets.start + (offset >> shift) as usize * buckets.width,
         }
     }
 
-    /// The rank words, if there are any.
+    /// How many rank words it stands for. It has none if it is sparse.
+    pub fn len_in_words(&self) -> usize {
+        match *self {
+            Ranks::Dense(words) => words.len,
+            Ranks::Sparse { .. } => 0,
+            Ranks::Lines { words, .. } => words,
+        }
+    }
+
+    /// One of those.
+    #[inline]
+    pub fn word(&self, file: &Lines, place: usize) -> u64 {
+        let offset = place as u32 * WORD_SPAN;
+        let Ranks::Lines { first_line, .. } = self else { return file.number(self.position(offset.into()), 8) };
+        let (line, bit) = (file.copy_of_line(first_line + (offset / LINE_SPAN) as usize), offset % LINE_SPAN);
+        u64::from(rank_in_line(&line, bit).0) << u32::BITS | fixed_at(&line, bit as usize / 8, size_of::<u32>())
+    }
+
+    /// All of them, unless it is sparse.
     pub fn words<'a>(&'a self, file: &'a Lines) -> Option<impl Iterator<Item = u64>> {
-        let Ranks::Dense(words) = self else { return None };
-        Some(words.iter(file))
+        let words = (0..self.len_in_words()).map(|place| self.word(file, place));
+        (!matches!(self, Ranks::Sparse { .. })).then_some(words)
     }
 
     /// Each row's offset.
     pub fn offsets<'a>(&'a self, file: &'a Lines) -> Box<dyn Iterator<Item = u64> + 'a> {
-        match self {
-            Ranks::Dense(words) => Box::new(rank::offsets(words.iter(file)).map(u64::from)),
-            Ranks::Sparse { offsets, .. } => Box::new(offsets.iter(file)),
+        match (self, self.words(file)) {
+            (Ranks::Sparse { offsets, .. }, _) => Box::new(offsets.iter(file)),
+            (_, words) => Box::new(rank::offsets(words.into_iter().flatten()).map(u64::from)),
         }
+    }
+
+    /// Those of some offsets, in a file of their own.
+    #[cfg(test)]
+    pub fn of(offsets: &[u32]) -> (Ranks, Lines) {
+        let mut ranks = RankWords::default();
+        offsets.iter().for_each(|&offset| ranks.push(offset));
+        let seal = |(number, line)| super::lines::Seed::of("ranks").seal(number, &line);
+        let file = Vec::from_iter(lines_of(&ranks.words).enumerate().flat_map(seal));
+        (Ranks::Lines { first_line: 0, words: ranks.words.len() }, Lines::new("ranks", file.into()))
+    }
+}
+
+fn lines_of(words: &[u64]) -> impl Iterator<Item = [u8; CONTENT_BYTES]> {
+    words.chunks((LINE_SPAN / WORD_SPAN) as usize).map(|words| {
+        let mut line = [0; CONTENT_BYTES];
+        line.as_chunks_mut().0.iter_mut().zip(words).for_each(|(bits, &word)| *bits = (word as u32).to_le_bytes());
+        line[BITS_BYTES..].copy_from_slice(&rank::rows_before(words[0], 0).to_le_bytes());
+        line
+    })
+}
+
+/// Which of its words has the bit cannot be predicted, so all are counted.
+#[inline(always)]
+fn rank_in_line(line: &[u8], bit: u32) -> (RowId, bool) {
+    const WORDS: usize = BITS_BYTES / size_of::<u64>();
+    let mut before = [fixed_at(line, BITS_BYTES, size_of::<RowId>()) as RowId; WORDS];
+    for place in 1..WORDS {
+        before[place] = before[place - 1] + u64_at(line, 8 * (place - 1)).count_ones();
+    }
+    let (place, bit) = ((bit / u64::BITS) as usize, bit % u64::BITS);
+    let word = u64_at(line, 8 * place);
+    (before[place] + (word & ((1 << bit) - 1)).count_ones(), word >> bit & 1 == 1)
+}
+
+fn sparse_rank(file: &Lines, offsets: &Array, buckets: &Array, shift: u32, offset: u64) -> (RowId, bool) {
+    let bucket = (offset >> shift) as usize;
+    let mut window = file.window();
+    let [from, to] = [bucket, bucket + 1].map(|bucket| buckets.get_near(&mut window, bucket) as usize);
+    let row = bisect(from, to, |row| offsets.get_near(&mut window, row) < offset);
+    (row as RowId, row < to && offsets.get_near(&mut window, row) == offset)
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn lines_rank_every_offset_as_a_search_of_the_offsets_does(
+        offsets in proptest::collection::btree_set(0..3000_u32, 1..2000),
+    ) {
+        let offsets = Vec::from_iter(offsets);
+        let (ranks, file) = Ranks::of(&offsets);
+        for offset in 0..=offsets[offsets.len() - 1] {
+            let found = offsets.binary_search(&offset);
+            let row = found.unwrap_or_else(|before| before);
+            assert_eq!(ranks.rank(&file, offset.into()), (row as RowId, found.is_ok()));
+            assert_eq!(ranks.next_offset(&file, offset.into()), Some(offsets[row].into()));
+            assert_eq!(ranks.offset(&file, row as RowId), offsets[row].into());
+        }
+        assert!(ranks.offsets(&file).eq(offsets.iter().copied().map(u64::from)));
     }
 }

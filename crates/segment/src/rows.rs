@@ -28,7 +28,7 @@ use super::packing::Packing;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
 use super::weights::Sampler;
-use super::{Allowance, SPAN, ranks::Ranks};
+use super::{Allowance, SPAN, Style, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, width_of};
 use crate::column::{Bounds, ColumnKey};
@@ -232,6 +232,11 @@ impl Rows {
         }
     }
 
+    /// That of the lists that go by it.
+    pub fn style(&self) -> Style {
+        if self.packing.is_some() { Style::Lean } else { Style::Full }
+    }
+
     pub fn len(&self) -> u32 {
         self.footer.rows
     }
@@ -269,6 +274,29 @@ impl Rows {
         self.footer.ranks.words(&self.file)
     }
 
+    pub(super) fn ranks(&self) -> Ranks {
+        self.footer.ranks
+    }
+
+    /// The row of a seq, or else some other. There must be one.
+    #[inline(always)]
+    pub fn row_near(&self, seq: Seq) -> RowId {
+        let Footer { seqs, ranks, .. } = &self.footer;
+        // The last seq has a row, so none is beyond that.
+        ranks.rank(&self.file, seq.saturating_sub(seqs.start).min(seqs.end - seqs.start - 1)).0
+    }
+
+    /// Visits those of some seqs, whose cache misses overlap.
+    #[inline]
+    pub fn each_row_near(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
+        const AHEAD: usize = 48;
+        seqs.iter().take(AHEAD).for_each(|&seq| self.prefetch_rank(seq));
+        for (place, &seq) in seqs.iter().enumerate() {
+            seqs.get(place + AHEAD).inspect(|&&seq| self.prefetch_rank(seq));
+            each(self.row_near(seq));
+        }
+    }
+
     #[inline]
     pub fn find(&self, seq: Seq) -> Option<RowId> {
         self.footer.ranks.row(&self.file, self.offset(seq)?)
@@ -285,7 +313,7 @@ impl Rows {
     #[inline]
     pub fn prefetch_rank(&self, seq: Seq) {
         if let Some(offset) = self.offset(seq) {
-            self.file.prefetch(self.footer.ranks.position(offset), 1);
+            self.file.prefetch_line(self.footer.ranks.position(offset));
         }
     }
 
@@ -353,14 +381,18 @@ impl Rows {
     /// a row's list or blob is buffered whole.
     pub fn memory_to_rewrite(&self) -> usize {
         const BYTES_FOR_A_KEYWORD: usize = 64;
-        let keywords = self.footer.columns.iter().map(|layout| layout.keywords.len).max().unwrap_or(0);
         let run_of_rows = self.file.len() / (self.len() as usize).div_ceil(RECORDS_AT_ONCE as usize).max(1);
-        BYTES_FOR_A_KEYWORD * keywords + run_of_rows
+        BYTES_FOR_A_KEYWORD * self.most_keywords() + run_of_rows
     }
 
     /// See [`Source::vocabulary_changes`](super::Source::vocabulary_changes).
     pub fn vocabulary_changes(&self) -> Vec<u8> {
         self.file.read(self.vocabulary.clone(), <[u8]>::to_vec)
+    }
+
+    /// The most keywords that any column has.
+    pub fn most_keywords(&self) -> usize {
+        self.footer.columns.iter().map(|layout| layout.keywords.len).max().unwrap_or(0)
     }
 
     pub fn has_blobs(&self) -> bool {

@@ -27,7 +27,7 @@ const MAX_SPARE_SMALL_NUMBERS: usize = 4;
 /// Likewise for keywords with so few values that a code takes one byte, as most facets have.
 const MAX_SPARE_SMALL_KEYWORDS: usize = 6;
 /// Enough to place each of 255 quantiles within a fraction of its width.
-const SAMPLED_VALUES: usize = 4096;
+pub const SAMPLED_VALUES: usize = 4096;
 /// Training takes several times as long as compressing, so a sample is this share of the blobs, within these bounds.
 const ROWS_PER_SAMPLED_BLOB: usize = 16;
 const SAMPLED_BLOBS: RangeInclusive<usize> = 256..=5000;
@@ -74,14 +74,9 @@ pub fn write<S: Source>(
         column.outliers = (bits < widths.full).then(OutliersWriter::default);
     }
     let record_bytes = record_bits.div_ceil(8);
-    let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
-        matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS, ColumnId::SEQ_NO].contains(id))
-            && !matches!(key, ColumnKey::Numbers(id) if id.is_of_positions())
-            && bounds.min < bounds.max
-    };
-    let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
-    bounded.take(MAX_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
-    choose_encodings(&mut columns, &sampled, out.format);
+    let mut layouts = Vec::from_iter(columns.iter().map(|column| Layout { encoding: None, ..column.layout }));
+    choose_for_lists(&mut layouts, |place| columns[place].sample(&sampled), out.format);
+    columns.iter_mut().zip(layouts).for_each(|(column, layout)| column.layout = layout);
     let layouts = columns.iter().map(|column| &column.layout);
     let packing = (style == Style::Lean).then(|| Packing::choose(layouts, record_bits, has_blobs));
     let record_bits = packing.map_or(8 * record_bytes, |packing| packing.record_bits);
@@ -132,14 +127,26 @@ pub fn write<S: Source>(
     out.finish(&footer, &covering)
 }
 
+/// Chooses the columns that lists have bounds and codes for. `sample` gives some values of the one at a place.
+pub fn choose_for_lists(columns: &mut [Layout], sample: impl Fn(usize) -> Vec<i64>, format: Format) {
+    let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
+        matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS, ColumnId::SEQ_NO].contains(id))
+            && !matches!(key, ColumnKey::Numbers(id) if id.is_of_positions())
+            && bounds.min < bounds.max
+    };
+    let bounded = columns.iter_mut().filter(|layout| worth_bounding(layout));
+    bounded.take(MAX_BOUNDED_COLUMNS).for_each(|layout| layout.bounded = true);
+    choose_encodings(columns, sample, format);
+}
+
 /// Gives the first few columns that searches could test by codes an encoding.
-fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &[Vec<RowId>], format: Format) {
+fn choose_encodings(columns: &mut [Layout], sample: impl Fn(usize) -> Vec<i64>, format: Format) {
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
     let mut small_left = if format >= Format::V4 { MAX_SPARE_SMALL_NUMBERS } else { 0 };
     let mut small_keywords_left = if format >= Format::V4 { MAX_SPARE_SMALL_KEYWORDS } else { 0 };
-    for column in columns.iter_mut().filter(|column| column.layout.list().is_none()) {
-        let Layout { key, bounds, bounded, divisor, .. } = column.layout;
+    for (place, layout) in columns.iter_mut().enumerate().filter(|(_, layout)| layout.list().is_none()) {
+        let Layout { key, bounds, bounded, divisor, .. } = *layout;
         let is_small = bounds.max.abs_diff(bounds.min) < u8::MAX.into();
         let left = match key {
             ColumnKey::Numbers(_) if bounded && is_small && small_left > 0 => &mut small_left,
@@ -150,8 +157,8 @@ fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &
         };
         if *left > 0 {
             let cuts = if format >= Format::V4 { even_cuts(bounds, divisor) } else { Vec::new() };
-            column.layout.encoding = Encoding::choose(key, bounds, &cuts, || column.sample(sampled));
-            *left -= usize::from(column.layout.encoding.is_some());
+            layout.encoding = Encoding::choose(key, bounds, &cuts, || sample(place));
+            *left -= usize::from(layout.encoding.is_some());
         }
     }
 }
@@ -190,7 +197,7 @@ impl Drop for Records<'_> {
     }
 }
 
-fn greatest_common_divisor(a: u64, b: u64) -> u64 {
+pub fn greatest_common_divisor(a: u64, b: u64) -> u64 {
     if b == 0 { a } else { greatest_common_divisor(b, a % b) }
 }
 

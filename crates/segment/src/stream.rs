@@ -10,7 +10,7 @@ const MIN_READ_BYTES: usize = 32 * CONTENT_BYTES;
 const DISK_STEP_BYTES: usize = 1 << 20;
 
 pub struct Stream<'a> {
-    file: &'a Lines,
+    pub file: &'a Lines,
     /// What the buffer has a verified copy of.
     held: Range<usize>,
     buffer: Vec<u8>,

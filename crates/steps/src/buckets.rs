@@ -38,7 +38,7 @@ impl Buckets {
         buckets
     }
 
-    /// From distinct keywords in any order, each of which `spell` appends to a buffer.
+    /// From keywords in any order, each of which `spell` appends to a buffer. Those that are the same are added up.
     pub fn of_keywords<K>(
         counts: impl IntoIterator<Item = (K, u64)>,
         mut spell: impl FnMut(K, &mut Vec<u8>),
@@ -50,13 +50,15 @@ impl Buckets {
                 spell(keyword, key);
             });
         }
-        if buckets.iter().is_sorted() {
+        if buckets.iter().is_sorted_by(|a, b| a.0 < b.0) {
             return buckets;
         }
         let mut entries: Vec<_> = buckets.iter().collect();
         entries.sort_unstable();
         let mut sorted = Buckets::default();
-        entries.into_iter().for_each(|entry| sorted.copy(entry));
+        for same in entries.chunk_by(|a, b| a.0 == b.0) {
+            sorted.copy((same[0].0, same.iter().map(|entry| entry.1).fold(0, u64::saturating_add)));
+        }
         sorted
     }
 

@@ -26,7 +26,7 @@
 //!
 //! # Parts
 //!
-//! Each index has a table, which is a list of [`Part`]s with ascending, disjoint ranges of seqs:
+//! Each index has a table, whose rows are in [`Part`]s with ascending, disjoint ranges of seqs:
 //!
 //! ```text
 //!   segments: on disk, immutable      memtables: frozen       active
@@ -38,6 +38,7 @@
 //! All tables' memtables freeze at the same epoch, as one *generation*. Once the horizon reaches that epoch, nobody
 //! will ask for an earlier one, so the generation is flushed to segments that know nothing of epochs, and that epoch
 //! becomes the *checkpoint*. Merges join neighbouring segments and leave out the rows that were dead at the checkpoint.
+//! In a large table, the lists of several segments are merged into one *run*, a range of terms at a time, and are one part.
 //! The pins of a generation share a *pinned snapshot*, which keeps the segments of that time.
 //!
 //! # Damage
@@ -59,6 +60,7 @@ mod maintain;
 mod memtable;
 mod pinned;
 mod read;
+mod runs;
 mod store;
 mod threads;
 mod tuning;

@@ -8,13 +8,14 @@
 //! their epochs. Rows that came after the pin are dead, and lists end before them. And counts are taken back by [`Rewinds`].
 
 use crate::checkpoint::{Checkpoint, Settled};
+use crate::runs::Listing;
 use crate::store::Table;
 use crate::{Key, RowId};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, Seq};
 use epochal_segment::delete_epochs::Hold;
 use epochal_segment::deletes::RowSet;
-use epochal_segment::{Rewinds, Segment};
+use epochal_segment::{Rewinds, Segment, SortedRun};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -32,6 +33,8 @@ pub struct PinnedSnapshot {
 /// A segment that was flushed from a generation with pins. It has every row that one of them can see.
 pub struct Young {
     pub segment: Arc<Segment>,
+    /// Its own.
+    pub run: Arc<SortedRun>,
     /// For each pin, how many of the rows had been born.
     pub born: Vec<RowId>,
     pub rewinds: Rewinds,
@@ -39,8 +42,14 @@ pub struct Young {
 }
 
 impl Young {
-    pub fn new(segment: Arc<Segment>, born: Vec<RowId>, rewinds: Rewinds, pins: &[Epoch]) -> Young {
-        Young { hold: segment.deletes.epochs.hold(pins[0]), segment, born, rewinds }
+    pub fn new(
+        segment: Arc<Segment>,
+        run: Arc<SortedRun>,
+        born: Vec<RowId>,
+        rewinds: Rewinds,
+        pins: &[Epoch],
+    ) -> Young {
+        Young { hold: segment.deletes.epochs.hold(pins[0]), segment, run, born, rewinds }
     }
 }
 
@@ -89,11 +98,13 @@ impl PinnedSnapshot {
             // Nothing is merged from here.
             dead_share: 0.0,
             overrun: Arc::default(),
+            lists: Listing::new(young.run.clone(), &young.segment),
+            sweep: None,
             _hold: young.hold.clone(),
         }));
         let unborn = young.iter().find(|young| young.born[pin] < young.segment.rows.len());
         let unborn = unborn.map(|young| young.segment.rows.seq(young.born[pin]));
-        Some(Arc::new(Table { segments, rewind: Rewind { young, pin, unborn }, ..Table::default() }))
+        Some(Arc::new(Table { rewind: Rewind { young, pin, unborn }, ..Table::new(segments, Vec::new()) }))
     }
 
     /// Whether any of its pins is among these.
@@ -107,8 +118,12 @@ impl PinnedSnapshot {
         old.chain(self.young.values().flatten().map(|young| (&young.segment, None)))
     }
 
-    /// The names and contents of the files that only a pinned snapshot has.
-    pub fn rewinds_files(&self) -> impl Iterator<Item = (String, Bytes)> {
-        self.young.values().flatten().map(|young| (Rewinds::file_name(young.segment.id), young.rewinds.file().clone()))
+    /// The names and contents of its files, but for its record.
+    pub fn files(&self) -> impl Iterator<Item = (String, Bytes)> {
+        let young = self.young.values().flatten().flat_map(|young| {
+            let rewinds = (Rewinds::file_name(young.segment.id), young.rewinds.file().clone());
+            young.run.files().chain([young.segment.file(), rewinds])
+        });
+        self.base.files().chain(young)
     }
 }

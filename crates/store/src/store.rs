@@ -7,6 +7,7 @@ use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable, Portion};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
+use crate::runs::TableRun;
 use crate::threads::Threads;
 use crate::words::WordLists;
 use bytes::Bytes;
@@ -82,20 +83,23 @@ pub(crate) struct Shared {
 #[derive(Clone, Default)]
 pub(crate) struct Table {
     pub segments: Vec<Settled>,
+    pub runs: Vec<TableRun>,
     pub memtables: Vec<Arc<Memtable>>,
     pub term_cache: Arc<TermCache>,
     pub rewind: Rewind,
 }
 
 impl Table {
-    pub fn new(segments: Vec<Settled>, memtables: Vec<Arc<Memtable>>) -> Arc<Table> {
-        Arc::new(Table { segments, memtables, ..Table::default() })
+    pub fn new(segments: Vec<Settled>, memtables: Vec<Arc<Memtable>>) -> Table {
+        Table { runs: TableRun::all_of(&segments), segments, memtables, ..Table::default() }
     }
 }
 
 pub(crate) struct State {
     pub applied: (Epoch, LogTime),
     horizon: Epoch,
+    /// The newest that may be written.
+    pub format: Format,
     pub checkpoint: Arc<Checkpoint>,
     pub tables: BTreeMap<IndexId, Arc<Table>>,
     /// Oldest first.
@@ -187,14 +191,17 @@ impl Store {
         let mut tables = BTreeMap::new();
         let mut next_seqs = BTreeMap::new();
         for (&index, segments) in &checkpoint.tables {
-            next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));
-            tables.insert(index, Table::new(segments.clone(), Vec::new()));
+            // A run's seqs may reach beyond those of its segments.
+            let ends = segments.iter().map(|it| it.segment.rows.seqs().end.max(it.run().header.rows.seqs().end));
+            next_seqs.insert(index, ends.max().unwrap_or(0));
+            tables.insert(index, Table::new(segments.clone(), Vec::new()).into());
         }
         let applied = (checkpoint.epoch, checkpoint.time);
         let horizon = checkpoint.epoch;
         let state = State {
             applied,
             horizon,
+            format: checkpoint.runs().map(|run| run.header.rows.format).max().unwrap_or_default(),
             checkpoint,
             tables,
             frozen: VecDeque::new(),
@@ -452,8 +459,8 @@ impl Store {
         for memtable in table.memtables.iter().rev() {
             take_from(memtable.base).inspect(|seqs| memtable.kill(seqs, epoch));
         }
-        for Settled { segment, .. } in table.segments.iter().rev() {
-            take_from(segment.rows.seqs().start).inspect(|seqs| segment.kill(seqs, epoch));
+        for settled @ Settled { segment, dead, .. } in table.segments.iter().rev() {
+            take_from(segment.rows.seqs().start).inspect(|seqs| segment.kill(seqs, epoch, dead, settled.headers()));
         }
     }
 
@@ -476,9 +483,10 @@ impl Store {
         state.unflushed_over_backlog = if flushable > 1 { state.unflushed_over_backlog + added_bytes } else { 0 };
         state.applied = (head.epoch, head.time);
         state.horizon = state.horizon.max(head.horizon);
+        state.format = Format::after(head);
         if freeze {
             let generation = std::mem::take(active);
-            let format = Format::after(head);
+            let format = state.format;
             state.frozen.push_back(Generation {
                 epoch: head.epoch,
                 time: head.time,

@@ -18,10 +18,6 @@ pub mod merging {
     pub const MEMORY_KEPT_FREE: f64 = 0.12;
     /// down to this, at which some 16 bytes are merged for each that dies.
     pub const MIN_MAX_DEAD: f64 = 0.03;
-    /// The kernel, logs and flushes take about this share. A merge that would leave them less is cold.
-    pub const MEMORY_FOR_THE_KERNEL: f64 = 0.04;
-    /// Each replica in turn has so long to read in what such a merge has written.
-    pub const TURN_TO_WARM: std::time::Duration = std::time::Duration::from_secs(4);
     /// Garbage that takes less than this share of the memory is not what fills it.
     pub const NEGLIGIBLE_MEMORY: f64 = 0.005;
     /// However small the memory, a merge may join this share of its table, or there would be no end of segments.
@@ -52,4 +48,32 @@ pub mod merging {
     /// free for each of the store's. See `journal/storage/lean-segments.md`.
     pub const MIN_LEAN_BYTES: usize = 128 << 20;
     pub const MIN_FREE_FOR_A_BYTE: u64 = 2;
+    /// Likewise for a merge of rows alone.
+    pub const MIN_LEAN_ROW_BYTES: usize = 8 << 20;
+}
+
+/// The jobs in a large table that is searched.
+pub mod sweeping {
+    /// A table is swept if it is so many times as large as a merge of whole segments may be.
+    pub const MIN_WHOLE_MERGES_IF_SWEPT: f64 = 4.0;
+    /// A store is as large as so many slabs, within these bounds. Each costs a commit, and a sweep keeps up to one of each source twice.
+    pub const SLABS: usize = 160;
+    pub const MIN_SLAB_BYTES: usize = 4 << 20;
+    pub const MAX_SLAB_BYTES: f64 = 256e6;
+    /// Segments are merged with their lists up to this share of the store.
+    pub const SHARE_IF_WHOLE: f64 = 0.01;
+    /// A store is as large as so many merges of rows alone. The fewer, the fewer segments a search reads rows from.
+    pub const MERGES_OF_ROWS: usize = 66;
+    /// Either may always write so much.
+    pub const SMALL_JOB_BYTES: usize = 16 << 20;
+    /// Runs may have so many more segments between them than they could be brought down to, and a quarter as many again.
+    pub const SPARE_ROW_SEGMENTS: usize = 4;
+    /// A sweep of less than this share of its table goes on without pauses.
+    pub const SHARE_IF_HURRIED: f64 = 0.125;
+    /// No sweep pauses for longer. Until it ends, a search of the terms that it has not come to asks all of its sources.
+    pub const MAX_PAUSE: std::time::Duration = std::time::Duration::from_secs(120);
+    /// Garbage stays at its limit, so that is lower than where it falls with each merge.
+    pub const MAX_DEAD: f64 = 0.15;
+    /// Garbage may take all of the machine's memory but this share, which is for the kernel, logs, flushes and merges.
+    pub const MEMORY_KEPT_FREE: f64 = 0.07;
 }

@@ -1,9 +1,8 @@
 //! What a store takes up, for operators. It is worked out when asked for, so nothing is counted along the way.
 
-use crate::checkpoint::Settled;
-use crate::maintain::Candidate;
+use crate::maintain::{Candidate, candidates, everything};
 use crate::{Damage, Footprint, Store};
-use epochal_model::{IndexId, TableUsage, Usage};
+use epochal_model::{TableUsage, Usage};
 
 impl Store {
     /// Its size on disk and in memory, and how much of that is garbage.
@@ -16,13 +15,23 @@ impl Store {
         drop(state);
 
         let memtables = tables.values().flat_map(|table| &table.memtables);
-        let merge_bytes = |segments: &Vec<Settled>| {
-            self.0.policy().merge_bytes(&segments.iter().map(Candidate::of).collect::<Vec<_>>())
-        };
+        let (mut of_tables, mut merge_bytes) = (Vec::new(), 0);
+        for (&index, segments) in &checkpoint.tables {
+            let parts = everything(&candidates(segments, checkpoint.time));
+            let (all, sizes) = (Candidate::joined(parts.iter()), self.0.sizes(&parts));
+            let (bytes, garbage_bytes) = (all.bytes as u64, (all.dead_bytes() + all.debt_bytes) as u64);
+            of_tables.push(TableUsage { index: index.owner(), segments: segments.len() as u64, bytes, garbage_bytes });
+            // A large segment's own lists stay until all of them have been swept.
+            let own = segments.iter().map(|it| it.run()).filter(|run| run.header.is_own).map(|run| run.bytes()).max();
+            merge_bytes += match sizes.is_swept {
+                true => sizes.merge_bytes() as u64 + own.unwrap_or(0),
+                false => self.0.policy().merge_bytes(&parts),
+            };
+        }
         Usage {
-            tables: checkpoint.tables.iter().map(|(&index, segments)| of_table(index, segments)).collect(),
+            tables: of_tables,
             pinned_bytes,
-            merge_bytes: checkpoint.tables.values().map(merge_bytes).sum(),
+            merge_bytes,
             memtable_bytes: memtables.map(|memtable| memtable.bytes() as u64).sum(),
             flush_queue,
         }
@@ -31,18 +40,9 @@ impl Store {
     /// Adds the bytes of its segments to a footprint.
     pub fn measure(&self, footprint: &mut Footprint) -> Result<(), Damage> {
         let checkpoint = self.0.state.read().checkpoint.clone();
-        self.read(|| checkpoint.tables.values().flatten().for_each(|settled| footprint.add(&settled.segment)))
-    }
-}
-
-fn of_table(index: IndexId, segments: &[Settled]) -> TableUsage {
-    let garbage = |Settled { segment, dead_share, .. }: &Settled| {
-        (segment.bytes().saturating_sub(segment.debt_bytes()) as f64 * dead_share) as u64 + segment.debt_bytes()
-    };
-    TableUsage {
-        index: index.owner(),
-        segments: segments.len() as u64,
-        bytes: segments.iter().map(|settled| settled.segment.bytes()).sum(),
-        garbage_bytes: segments.iter().map(garbage).sum(),
+        self.read(|| {
+            checkpoint.tables.values().flatten().for_each(|settled| footprint.add_rows(&settled.segment));
+            checkpoint.runs().for_each(|run| footprint.add_lists(run));
+        })
     }
 }

@@ -28,8 +28,6 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-/// A store that is warming says that a step would wait so long.
-const BUSY_WARMING: Duration = Duration::from_millis(100);
 /// A step that goes so long without a pause is costlier than it looked.
 const MAX_SHORT_STRETCH: Duration = Duration::from_millis(50);
 
@@ -42,9 +40,6 @@ pub(crate) async fn run_step(
     request: RunStep,
 ) -> Result<StepReply, Refusal> {
     let arrived = Instant::now();
-    if request.insistence == Insistence::UnlessBusy && replica.store.is_warming() {
-        return Err(Refusal::Busy(BUSY_WARMING));
-    }
     let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
     let admitted = scheduler.admit(class, request.insistence, request.origin.0, arrived).map_err(Refusal::Busy)?;
 

@@ -309,11 +309,6 @@ impl Supervisor {
             Ok(replica) => Arc::new(replica),
             Err(error) => return Some(error.into()),
         };
-        let roster = self.context.coordinator.roster();
-        if let Some(place) = roster.replicas(set).iter().position(|&node| node == self.joined.incarnation.node) {
-            replica.store.take_turns_as(place, roster.replicas(set).len());
-        }
-        drop(roster);
         let halt = tokio::select! {
             biased;
             () = self.ended() => None,

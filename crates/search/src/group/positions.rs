@@ -15,7 +15,7 @@ use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::{Matcher, NumberedPhrase, PhraseList};
 use crate::step::{Pass, PositionsWanted, Reply, Request, Step, WordPositions, unexpected};
 use epochal_model::{Account, ColumnId, Error, FieldId, GroupId, Position, PositionCode, Seq, TaggedWord};
-use epochal_store::{Frequency, Key, Part, Snapshot};
+use epochal_store::{Frequency, Snapshot};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ const MAX_SIFTING_WORDS: usize = 4;
 
 /// Whether some of the group's versions with a text may have positions, and whether some may have none.
 pub fn survey(snapshot: &Snapshot, field: FieldId) -> Reply {
-    let parts = || snapshot.parts().filter(|part| part.numbers(field.column()).is_some());
+    let parts = || snapshot.row_parts().filter(|part| part.numbers(field.column()).is_some());
     let marks = || parts().map(|part| part.numbers(ColumnId::HAS_POSITIONS));
     Reply::HasPositions {
         some: marks().any(|marks| marks.is_some()),
@@ -53,15 +53,16 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
     let tagged = Vec::from_iter(terms.iter().map(|term| TaggedWord::new(term.as_bytes())));
     let room = || Vec::with_capacity(2 * seqs.len());
     let mut found = Found { counts: vec![0; seqs.len()], terms: room(), positions: room() };
-    for part in snapshot.parts() {
+    let all_held = held_terms(snapshot, terms.iter().map(|term| term.as_bytes()), &seqs);
+    for part in snapshot.row_parts() {
         let [first, end] = [part.seqs().start, part.seqs().end].map(|end| seqs.partition_point(|&seq| seq < end));
         let Some(numbers) = part.numbers(field.positions()).filter(|_| first < end) else { continue };
-        let held = held_terms(part, terms.iter().map(|term| term.as_bytes()), &seqs[first..end]);
+        let [from, to] = [first, end].map(|place| all_held.partition_point(|&(seq, _)| (seq as usize) < place));
         let mut living = Vec::new();
         part.rows(&seqs[first..end], &mut living);
         let (mut texts, mut rows) = (Vec::with_capacity(living.len()), Vec::with_capacity(living.len()));
-        for text in held.chunk_by(|a, b| a.0 == b.0) {
-            if let Some(row) = living[text[0].0 as usize] {
+        for text in all_held[from..to].chunk_by(|a, b| a.0 == b.0) {
+            if let Some(row) = living[text[0].0 as usize - first] {
                 texts.push(text);
                 rows.push(row);
             }
@@ -73,7 +74,7 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
             for &(seq, term) in texts[text] {
                 let at_start = code.occurrence(Position(0), code.tag(tagged[term as usize]));
                 occurrences.each_ending_as(at_start, code.tag_bits(), |occurrence| {
-                    found.counts[first + seq as usize] += 1;
+                    found.counts[seq as usize] += 1;
                     found.terms.push(term);
                     found.positions.push(code.position_of(occurrence).0);
                 });
@@ -90,13 +91,13 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
     })))
 }
 
-/// Each posting that a part has of some terms and seqs, as the place of its seq and that of its term. They ascend.
-fn held_terms<'t>(part: Part, terms: impl Iterator<Item = &'t [u8]>, seqs: &[Seq]) -> Vec<(u32, u32)> {
+/// Each posting of some terms and seqs, as the place of its seq and that of its term. They ascend.
+fn held_terms<'t>(snapshot: &Snapshot, terms: impl Iterator<Item = &'t [u8]>, seqs: &[Seq]) -> Vec<(u32, u32)> {
     let mut held = Vec::new();
     let mut are_present = vec![false; seqs.len()];
-    for (term, postings) in (0..).zip(terms).filter_map(|(place, it)| Some((place, part.postings(Key::new(it))?))) {
+    for (term, bytes) in (0..).zip(terms) {
         are_present.fill(false);
-        postings.contains(seqs, &mut are_present);
+        snapshot.postings(bytes).filter_map(|(_, it)| it).for_each(|it| it.contains(seqs, &mut are_present));
         held.extend(places_where(&are_present, true).into_iter().map(|seq| (seq, term)));
     }
     // The stable sort merges runs that are in order already.

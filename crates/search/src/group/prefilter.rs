@@ -215,7 +215,9 @@ impl<'a> Test<'a> {
             (Predicate::Within(area), None) => Test::AtLeast(2, vec![within(area.numbers()), Test::Unknown]),
             (&Predicate::NumberRange(low, high), None) => within(low..=high),
             (Predicate::Numbers(wanted), None) if wanted.len() <= MAX_TESTED_VALUES => any(&mut wanted.iter().copied()),
-            (Predicate::Keywords(wanted), Some(keywords)) if wanted.len() <= MAX_TESTED_VALUES => {
+            (Predicate::Keywords(wanted), Some(keywords))
+                if wanted.len() <= MAX_TESTED_VALUES && keywords.have_one_ordinal_each() =>
+            {
                 let ordinal =
                     |keyword: &String| keywords.ordinal_like(keyword.as_bytes(), *last).inspect(|&it| *last = Some(it));
                 any(&mut wanted.iter().filter_map(ordinal).map(i64::from))

@@ -28,7 +28,7 @@ impl<'a> ListReader<'a> {
             Some(pattern) => patterns::lists(snapshot, pattern, usize::MAX).expect("there is no limit to the looks"),
             None => list.terms.iter().flat_map(of_term).collect(),
         };
-        postings.sort_by_key(|(part, ..)| std::cmp::Reverse(part.seqs().start));
+        postings.sort_by_key(|(part, ..)| std::cmp::Reverse((part.seqs().start, part.id())));
         if list.terms.len() >= MIN_UNITED && !list.is_scored {
             postings = with_short_lists_united(snapshot, &postings);
         }
@@ -40,9 +40,9 @@ impl<'a> ListReader<'a> {
         self.postings.iter().map(|(_, postings, _)| postings.len()).sum()
     }
 
-    /// Whether any part has several of its lists. Otherwise no version is in two.
+    /// Whether the parts of any two of its lists overlap. Otherwise no version is in two.
     pub fn shares_parts(&self) -> bool {
-        self.postings.windows(2).any(|pair| pair[0].0.seqs() == pair[1].0.seqs())
+        self.postings.windows(2).any(|pair| pair[0].0.seqs().start < pair[1].0.seqs().end)
     }
 
     /// A range that covers its postings.
@@ -83,7 +83,7 @@ type Lists<'a> = [(Part<'a>, Postings<'a>, &'a Term)];
 
 fn with_short_lists_united<'a>(snapshot: &'a Snapshot, all: &Lists<'a>) -> Vec<(Part<'a>, Postings<'a>, &'a Term)> {
     let mut fewer = Vec::new();
-    for lists in all.chunk_by(|a, b| a.0.seqs() == b.0.seqs()) {
+    for lists in all.chunk_by(|a, b| a.0.id() == b.0.id()) {
         let part = lists[0].0;
         let short = || lists.iter().map(|&(_, postings, _)| postings).filter(|postings| postings.len() <= BLOCK);
         let united = (short().count() >= MIN_UNITED).then(|| snapshot.unite(part, short())).flatten();

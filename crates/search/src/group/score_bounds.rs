@@ -14,7 +14,7 @@ use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
 use crate::shortcut::Shortcut;
 use crate::step::Pass;
-use epochal_model::{ColumnId, FieldId, Seq, SortKey};
+use epochal_model::{ColumnId, FieldId, SortKey};
 use epochal_store::{Bounds, Interval, Mask, Masks, Numbers, Part, Postings, Verdict};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -35,7 +35,7 @@ pub struct ScoreBounds<'a> {
     factors: Option<FactorBounds>,
     /// Whether it has any functions. Then the bounds are those of a list of so many postings, in the part with these seqs.
     has_functions: bool,
-    entered: (usize, Range<Seq>),
+    entered: (usize, Option<u32>),
     /// That of the `score`.
     highest: f64,
     /// The text whose lengths the bounds go by, and its scored words that the driver's postings tell of, by their ids.
@@ -109,7 +109,7 @@ impl<'a> ScoreBounds<'a> {
             score: inner.clone(),
             factors,
             has_functions: score.column_reads() > 0,
-            entered: (0, 0..0),
+            entered: (0, None),
             highest: inner.bound(&Bm25::max_score),
             text,
             words,
@@ -304,10 +304,10 @@ impl<'a> ScoreBounds<'a> {
     }
 
     fn enter(&mut self, part: Part, postings: usize) {
-        if !self.has_functions || self.entered.1 == part.seqs() && self.entered.0 >= postings {
+        if !self.has_functions || self.entered.1 == Some(part.id()) && self.entered.0 >= postings {
             return;
         }
-        self.entered = (postings, part.seqs());
+        self.entered = (postings, Some(part.id()));
         self.score.narrow(&|column| bounds_in(part, column));
         self.factors.iter_mut().for_each(|factors| factors.enter(part, postings));
         self.intervals.clear();

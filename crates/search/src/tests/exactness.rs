@@ -66,9 +66,14 @@ pub async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[
 }
 
 fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize) {
+    check_shrunk_history(seed, None, ids, epochs, searches_an_epoch);
+}
+
+fn check_shrunk_history(seed: u64, shrinkage: Option<usize>, ids: usize, epochs: usize, searches_an_epoch: usize) {
     World::run(seed, async |world| {
         let mut random = Random::new(seed, ids);
         let mut cluster = cluster(&world, &mut random).await;
+        shrinkage.inspect(|&factor| world.shrink_limits(factor));
         let mut named = Vec::new();
         for _ in 0..epochs {
             shuffle_terms(&mut cluster, &mut random, &named).await;
@@ -111,6 +116,14 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
 fn searches_of_few_documents_with_many_edits_are_exact() {
     for seed in super::seeds(100) {
         check_history(seed, 60, 16, 8);
+    }
+}
+
+/// Tables of a few KB are then swept, and mostly searched in the middle of a sweep.
+#[test]
+fn searches_of_lists_that_are_merged_apart_from_their_rows_are_exact() {
+    for seed in super::seeds(24) {
+        check_shrunk_history(seed, Some(20_000), [60, 60, 1000][seed as usize % 3], 30, 5);
     }
 }
 

@@ -5,7 +5,8 @@ use crate::Breaks;
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
 use crate::{BLOCK, Key, Masks, RowId, SUPERBLOCK};
-use crate::{Format, Input, ListWriter, Segment, Source, SourceColumn, SourceTerms, Style, build};
+use crate::{Format, Input, ListWriter, SortedRun, Source, SourceColumn, SourceTerms, Style};
+use crate::{build_own_run, build_rows, terms_of};
 use epochal_model::{Head, Seq};
 use epochal_platform::sim::World;
 use fastrand::Rng;
@@ -51,10 +52,6 @@ impl Source for Versions {
     }
 
     fn append_blob(&self, _: RowId, _: &mut Vec<u8>) {}
-
-    fn source_terms(&self) -> impl SourceTerms {
-        OneTerm { seqs: self.0.clone().collect(), is_passed: false }
-    }
 }
 
 struct OneTerm {
@@ -90,8 +87,8 @@ impl SourceTerms for OneTerm {
     }
 }
 
-fn check(segment: &Segment, seqs: &[Seq]) {
-    let list = segment.list(Key::new(TERM)).unwrap();
+fn check(run: &SortedRun, seqs: &[Seq]) {
+    let list = run.list(Key::new(TERM)).unwrap();
     assert_eq!(list.len, seqs.len());
     // Windows of all widths, some of which reach over several chunks.
     let mut rng = Rng::with_seed(1);
@@ -143,20 +140,24 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
             for (len, id) in lengths.into_iter().zip(1..) {
                 let source = &Versions(base..base + len);
                 let input = Input { source, format: Format::V4, base, rows: len as u32, dropped: &RowSet::default() };
-                let segment = build(&host.dir(), id, &[input], None, Style::Full, false, &breaks).unwrap();
-                check(&segment, &Vec::from_iter(source.0.clone()));
+                let segment = build_rows(&host.dir(), id, &[input], None, Style::Full, &breaks).unwrap();
+                let terms = [(base, OneTerm { seqs: source.0.clone().collect(), is_passed: false })];
+                let run = build_own_run(&host.dir(), &segment, terms.into_iter(), &breaks).unwrap();
+                check(&run, &Vec::from_iter(source.0.clone()));
                 let mut dead = RowSet::default();
                 for row in 0..len {
                     if rng.f64() < dead_share { dead.insert(row as RowId) } else { kept.push(base + row) }
                 }
-                sources.push((segment, dead));
+                sources.push((segment, dead, run));
                 base += len;
             }
-            let inputs = sources.iter().map(|(source, dropped)| {
+            let inputs = sources.iter().map(|(source, dropped, _)| {
                 let rows = &source.rows;
                 Input { source, format: rows.format, base: rows.seqs().start, rows: rows.len(), dropped }
             });
-            check(&build(&host.dir(), 0, &Vec::from_iter(inputs), None, Style::Full, true, &breaks).unwrap(), &kept);
+            let merged = build_rows(&host.dir(), 0, &Vec::from_iter(inputs), None, Style::Full, &breaks).unwrap();
+            let terms = terms_of(sources.iter().map(|(.., run)| run));
+            check(&build_own_run(&host.dir(), &merged, terms, &breaks).unwrap(), &kept);
         });
     }
 }

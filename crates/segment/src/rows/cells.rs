@@ -137,6 +137,13 @@ impl<'a> Cells<'a> {
         !places.is_empty()
     }
 
+    /// Visits the values of some rows. Tells whether any has none.
+    pub fn each_value_of(&self, rows: &[RowId], mut each: impl FnMut(i64)) -> bool {
+        rows.iter().filter(|_| self.bits > 0).for_each(|&row| self.prefetch(row));
+        let mut window = self.window();
+        rows.iter().fold(false, |is_any_missing, &row| is_any_missing | !self.each_value(&mut window, row, &mut each))
+    }
+
     /// Starts loading a row's whole record.
     #[inline]
     pub fn prefetch_record(&self, row: RowId) {
@@ -195,6 +202,17 @@ impl<'a> Cells<'a> {
         keywords.filter_map(find).collect()
     }
 
+    /// All of them, in order.
+    pub fn keywords(&self) -> Vec<Vec<u8>> {
+        (0..self.distinct() as u32).map(|ordinal| self.file.read(self.keyword_range(ordinal), <[u8]>::to_vec)).collect()
+    }
+
+    /// What they take together.
+    pub fn keyword_bytes(&self) -> usize {
+        let last = self.distinct().checked_sub(1);
+        last.map_or(0, |last| self.keyword_range(last as u32).end - self.keyword_range(0).start)
+    }
+
     pub fn has_keyword(&self, ordinal: u32, keyword: &[u8]) -> bool {
         (ordinal as usize) < self.distinct() && self.file.read(self.keyword_range(ordinal), |own| own == keyword)
     }
@@ -207,8 +225,7 @@ impl<'a> Cells<'a> {
     /// Nothing leads from a keyword to its rows. So many values are looked at, and chosen among by their lengths.
     pub(super) fn sample_owners_of_keywords(&self, sampler: Sampler, owners: &mut Vec<RowId>) {
         const VALUES_PER_SAMPLE: usize = 8;
-        let Some(last) = self.distinct().checked_sub(1) else { return };
-        let (bytes, list) = (self.keyword_range(last as u32).end - self.keyword_range(0).start, self.layout.list());
+        let (bytes, list) = (self.keyword_bytes(), self.layout.list());
         let values = list.map_or(self.rows.len() as usize, |list| list.len);
         let (mut window, mut total) = (self.window(), 0);
         let ends = Vec::from_iter(spread(values.min(VALUES_PER_SAMPLE * sampler.count(bytes)), values).map(|place| {

@@ -1,9 +1,11 @@
 //! Flushes and merges on the caller's thread and without rests, for programs that time them or build a table in parallel.
 
-use super::merge::Claim;
+use super::claim::{Claim, candidates};
+use super::merge::Output;
 use super::policy::{Candidate, MAX_SOURCES};
 use crate::Store;
-use crate::checkpoint::{self, Checkpoint, Export};
+use crate::checkpoint::{self, Checkpoint, Export, Settled};
+use crate::runs::{self, by_run};
 use epochal_platform::{Dir, paging::MemoryUse};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,15 +23,17 @@ pub struct Shape {
     pub garbage_bytes: u64,
     /// What its segments keep in the heap for their rows and seqs.
     pub heap_bytes: u64,
-    /// How many of them a search must ask for a term.
-    pub parts: u64,
+    /// How many those are.
+    pub segments: u64,
+    /// How many runs a search must ask for a term, on average.
+    pub parts: f64,
 }
 
 /// What some merges have done.
 #[derive(Clone, Copy, Default)]
 pub struct Merged {
     /// The versions whose postings they wrote.
-    pub listed_versions: u64,
+    pub listed_versions: f64,
     /// Those whose rows they wrote.
     pub copied_versions: u64,
     /// All that they wrote.
@@ -67,7 +71,8 @@ impl ByHand {
             file_bytes: self.0.export().space().current_bytes,
             garbage_bytes: self.0.usage().tables.iter().map(|table| table.garbage_bytes).sum(),
             heap_bytes: segments().map(|it| (it.segment.heap_bytes() + it.dead.heap_bytes()) as u64).sum(),
-            parts: segments().count() as u64,
+            segments: segments().count() as u64,
+            parts: checkpoint.tables.values().map(|table| parts_for_a_term(table)).sum(),
         }
     }
 
@@ -91,7 +96,7 @@ impl ByHand {
 
     /// Merges that can run side by side, and that lead straight to the segments which the policy would have made of
     /// these, had they come one by one. Where that takes very many sources, it takes several rounds. Or else they lead
-    /// `to_one` segment.
+    /// `to_one` segment. Each of the store's segments must have its own lists, as each of these will.
     pub fn shortcuts(&self, to_one: bool) -> Vec<impl FnOnce() -> io::Result<()> + Send> {
         let store = &self.0.0;
         let checkpoint = store.state.read().checkpoint.clone();
@@ -99,9 +104,9 @@ impl ByHand {
         for (&index, segments) in &checkpoint.tables {
             let mut table = Vec::new();
             let mut sources = Vec::new();
-            for settled in segments {
-                table.push(Candidate { dead_share: 0.0, debt_bytes: 0.0, ..Candidate::of(settled) });
-                sources.push(vec![settled.clone()]);
+            for (run, segments) in candidates(segments, checkpoint.time).iter().zip(by_run(segments)) {
+                table.push(Candidate { dead_share: 0.0, debt_bytes: 0.0, ..run.whole() });
+                sources.push(segments.to_vec());
                 while let Some(run) = store.policy().choose(&table, f64::INFINITY) {
                     let rows = table[run.clone()].iter().map(|source| source.rows).sum();
                     let bytes = table[run.clone()].iter().map(|source| source.bytes).sum();
@@ -153,14 +158,44 @@ impl ByHand {
         if merged.is_empty() {
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk has no room for a merge"));
         }
-        let rows: u64 = merged.iter().map(|(_, segment)| u64::from(segment.rows.len())).sum();
-        let bytes: u64 = merged.iter().map(|(_, segment)| segment.bytes()).sum();
+        let bytes: u64 = merged.iter().map(|(_, output)| output.bytes()).sum();
         let mut all = store.maintenance.merged_by_hand.lock();
-        all.listed_versions += rows;
-        all.copied_versions += rows;
+        for (claim, output) in &merged {
+            let versions = runs::living(&claim.sources);
+            match output {
+                Output::Segment(_, run) => {
+                    all.copied_versions += u64::from(versions);
+                    all.listed_versions += run.as_ref().map_or(0.0, |_| versions.into());
+                }
+                Output::Slab(_, slab, next) => {
+                    let before = claim.sources[0].sweep().map_or(0, |sweep| sweep.bytes());
+                    let share = slab.bytes() as f64 / (before + slab.bytes()) as f64;
+                    let after =
+                        next.as_ref().map_or(1.0, |next| share_swept(&claim.sources, before + slab.bytes(), next));
+                    all.listed_versions += f64::from(versions) * after * share;
+                }
+            }
+        }
         all.written_bytes += bytes;
         all.peak_bytes = all.peak_bytes.max(self.0.export().space().current_bytes + bytes);
         drop(all);
         store.read(|| store.commit_merges(merged))?
     }
+}
+
+/// The share of its sources' lists that a sweep has passed, once it has written so many bytes and come to a term.
+fn share_swept(segments: &[Settled], written: u64, next: &[u8]) -> f64 {
+    let left = |segments: &[Settled]| {
+        let rest = segments[0].run().swept_until(next);
+        let alive = 1.0 - rest.dead_bytes(runs::living(segments)) / rest.bytes() as f64;
+        alive * (rest.bytes() - rest.passed_bytes().len() as u64) as f64
+    };
+    written as f64 / (written as f64 + by_run(segments).map(left).sum::<f64>())
+}
+
+fn parts_for_a_term(table: &[Settled]) -> f64 {
+    let spared = runs::all_runs(table).filter_map(|(sweep, _, segments)| {
+        Some((by_run(segments).count() - 1) as f64 * share_swept(segments, sweep.bytes(), sweep.until()?))
+    });
+    by_run(table).count() as f64 - spared.sum::<f64>()
 }

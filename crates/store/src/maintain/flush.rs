@@ -4,23 +4,26 @@ use crate::BLOCK;
 use crate::checkpoint::Settled;
 use crate::memtable::Memtable;
 use crate::pinned::{PinnedSnapshot, Young};
+use crate::runs;
 use crate::store::{Generation, Shared};
 use epochal_model::{Epoch, IndexId, LogTime};
 use epochal_segment::Breaks;
 use epochal_segment::column::ColumnKey;
 use epochal_segment::deletes::{Handover, RowSet};
-use epochal_segment::{Format, Input, Segment, Source, SourceColumn, Style};
+use epochal_segment::{self as segment, Format, Input, Segment, SortedRun, Source, SourceColumn, Style};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// A generation whose segments have been written.
 pub(super) struct Flushed {
     generation: Generation,
-    /// Each with its memtable, and the rows of that which it left out.
-    segments: Vec<(IndexId, Arc<Segment>, Arc<Memtable>, RowSet)>,
+    segments: Vec<FlushedSegment>,
     /// Those of the generation that were open when the flush began, and what they need of the segments.
     pins: Vec<Epoch>,
     young: BTreeMap<IndexId, Vec<Arc<Young>>>,
 }
+
+/// A segment with its run, its memtable, and the rows of that which it left out.
+type FlushedSegment = (IndexId, Arc<Segment>, Arc<SortedRun>, Arc<Memtable>, RowSet);
 
 impl Shared {
     pub(super) fn flush(&self, generation: Generation) -> io::Result<Flushed> {
@@ -49,15 +52,20 @@ impl Shared {
                 }
                 let (source, contents) = (&source, &source.contents);
                 let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
-                let segment = self.build(&[input], newest, Style::Full, false, &breaks)?;
+                let (segment, run) = self.write_files(|id| {
+                    let segment = segment::build_rows(&self.dir, id, &[input], newest, Style::Full, &breaks)?;
+                    let terms = [(memtable.base, source.terms())].into_iter();
+                    let run = segment::build_own_run(&self.dir, &segment, terms, &breaks)?;
+                    Ok((Arc::new(segment), Arc::new(run)))
+                })?;
                 segment.vocabulary.get_or_init(|| vocabulary.clone());
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;
-                    let segment = segment.clone();
                     let born = contents.born(&pins, &dropped);
-                    young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pins)));
+                    let of_pins = Young::new(segment.clone(), run.clone(), born, rewinds, &pins);
+                    young.entry(index).or_default().push(Arc::new(of_pins));
                 }
-                segments.push((index, segment, memtable.clone(), dropped));
+                segments.push((index, segment, run, memtable.clone(), dropped));
             }
         }
         Ok(Flushed { generation, segments, pins, young })
@@ -78,22 +86,27 @@ impl Shared {
 
         let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
         let mut hand_over_deletes = || {
-            for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
+            for (handover, (_, segment, _, memtable, _)) in handovers.iter_mut().zip(&segments) {
                 handover.catch_up(&memtable.read().deletes, segment);
             }
         };
         // A new segment has the dead rows that a pin can see, and these are settled along with the older ones'.
         hand_over_deletes();
-        for (index, segment, ..) in &segments {
-            let settled = Settled::new(segment.clone(), Arc::default(), epoch);
+        for (index, segment, run, ..) in &segments {
+            let settled = Settled::new(segment.clone(), run.clone(), Arc::default(), epoch);
             checkpoint.tables.entry(*index).or_default().push(settled);
         }
-        for settled in checkpoint.tables.values_mut().flatten() {
-            let segment = &*settled.segment;
-            let mut dead = RowSet::clone(&settled.dead);
-            segment.deletes.settle(epoch, &mut dead);
-            expire(segment, segment.rows.len(), generation.time, &mut dead);
-            settled.advance(dead, epoch);
+        for table in checkpoint.tables.values_mut() {
+            let mut has_deaths = false;
+            for settled in &mut *table {
+                let segment = &*settled.segment;
+                let mut dead = RowSet::clone(&settled.dead);
+                segment.deletes.settle(epoch, &mut dead);
+                expire(segment, segment.rows.len(), generation.time, &mut dead);
+                has_deaths |= dead.len() > settled.dead.len();
+                settled.advance(dead, epoch);
+            }
+            runs::all_runs(table).filter(|_| has_deaths).for_each(|(run, _, segments)| runs::weigh(run, segments));
         }
         self.commit(manifest, checkpoint, Some((&generation, pinned)), hand_over_deletes)
     }

@@ -8,32 +8,37 @@
 //! do not pile up behind a large merge. The scrub, which may write too, has a fourth.
 
 mod by_hand;
+mod claim;
 mod flush;
 mod loading;
 mod merge;
 mod policy;
+mod refill;
 mod room;
 mod scrub;
+#[cfg(test)]
+mod steady;
+mod sweeping;
 mod vocabularies;
-mod warming;
 
 pub use by_hand::{ByHand, Merged, Shape};
-use epochal_segment::Breaks;
+pub use claim::candidates;
 pub use policy::{Candidate, Policy};
+pub use sweeping::everything;
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
 use crate::store::{Generation, Shared, Store, Table};
 use crate::tuning::merging::LOAN;
+use claim::Claim;
 use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use epochal_platform::paging::MemoryUse;
 use epochal_segment::check_open;
 use epochal_segment::vocabulary::Vocabulary;
-use epochal_segment::{self as segment, Input, Segment, Source, Style};
+use epochal_segment::{self as segment, Breaks, Header};
 use loading::Traffic;
-use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,7 +69,7 @@ enum Urgency {
 pub struct Maintenance {
     lanes: [Lane; 4],
     manifest: Mutex<()>,
-    /// The segments that are being merged.
+    /// The segments and runs that are being merged.
     claimed: Mutex<BTreeSet<u64>>,
     /// The room that the last merge found on the disk.
     spare_bytes: AtomicU64,
@@ -77,7 +82,6 @@ pub struct Maintenance {
     pub assumed_memory: Mutex<Option<MemoryUse>>,
     merged_by_hand: Mutex<Merged>,
     pub traffic: Traffic,
-    warming: warming::Warming,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
     closed: AtomicBool,
@@ -96,7 +100,6 @@ impl Maintenance {
             assumed_memory: Default::default(),
             merged_by_hand: Default::default(),
             traffic: Default::default(),
-            warming: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
@@ -186,20 +189,10 @@ impl Store {
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
                 continue;
             }
-            // Where most of the data is on the disk anyway, its peers are no better off.
-            let warms = merged.iter().any(|(claim, _)| claim.is_cold) && !self.0.memory().is_outgrown();
-            if warms {
-                self.0.begin_warming().await;
-            }
             let released = self.commit((merged, guard), Shared::commit_and_release).await?;
-            if released > 0 || warms {
+            if released > 0 {
                 let store = self.0.clone();
-                let refill = move || store.refill(released);
-                // At a low priority it might well outlast its turn.
-                if warms { self.0.host.steadily(refill).await } else { self.0.host.background(refill).await }
-            }
-            if warms {
-                self.0.end_warming();
+                self.0.host.background(move || store.refill(released)).await;
             }
         }
     }
@@ -253,21 +246,18 @@ impl Shared {
             && job_bytes > MIN_LARGE_JOB_BYTES.max(self.options.memtable_bytes.saturating_mul(LARGE_JOB_MEMTABLES))
     }
 
-    fn build<S: Source>(
-        &self,
-        inputs: &[Input<'_, S>],
-        relative: Option<&Segment>,
-        style: Style,
-        is_cold: bool,
-        breaks: &Breaks,
-    ) -> io::Result<Arc<Segment>> {
+    /// Gives a job the number for its files.
+    fn write_files<T>(&self, write: impl FnOnce(u64) -> io::Result<T>) -> io::Result<T> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        let built = segment::build(&self.dir, id, inputs, relative, style, is_cold, breaks);
-        if built.as_ref().is_err_and(|error| matches!(error.kind(), io::ErrorKind::StorageFull | Breaks::STARVED)) {
-            // The second file may not have been begun. Whatever is left goes when the store is next opened.
-            segment::file_names(id).iter().for_each(|name| _ = self.dir.remove(name));
+        let written = write(id);
+        if written.as_ref().is_err_and(|error| matches!(error.kind(), io::ErrorKind::StorageFull | Breaks::STARVED)) {
+            // Not all of these have been begun. Whatever is left goes when the store is next opened.
+            segment::file_names(id)
+                .into_iter()
+                .chain([Header::file_name(id)])
+                .for_each(|name| _ = self.dir.remove(&name));
         }
-        built.map(Arc::new)
+        written
     }
 
     /// Lets go of the files of pins that have ended.
@@ -324,13 +314,14 @@ impl Shared {
         let writer = self.writer.lock();
         hand_over_deletes();
         let mut state = self.state.write();
+        checkpoint.runs().for_each(|run| run.header.live_postings.log_after(state.applied.0));
         let generation = flushed.and_then(|_| state.pop_flushed());
         let old_tables = std::mem::take(&mut state.tables);
         for (index, old) in &old_tables {
             let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
             let segments = checkpoint.tables.get(index).cloned().unwrap_or_default();
             if !segments.is_empty() || gone < old.memtables.len() {
-                state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()));
+                state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()).into());
             }
         }
         let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);

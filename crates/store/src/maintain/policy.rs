@@ -16,7 +16,7 @@ use std::ops::Range;
 
 pub const MAX_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
-const MAX_ROWS: u64 = 1 << 31;
+pub const MAX_ROWS: u64 = 1 << 31;
 
 /// How eagerly a store merges.
 pub struct Policy {
@@ -32,14 +32,14 @@ pub struct Policy {
     /// A merge's output is in memory beside its sources, so it may be only this share of the memory. That holds even while there
     /// is plenty, since no segment is ever split.
     share_of_memory: f64,
-    memory: MemoryUse,
+    pub(super) memory: MemoryUse,
     /// See [`MemoryUse::is_outgrown`].
     pub is_outgrown: bool,
     /// How many times as long as they work its flushes rest, while they keep up.
     pub leisure: u32,
 }
 
-/// What the policy knows of a segment.
+/// What the policy knows of a segment, of its rows alone, or of a run.
 #[derive(Clone, Default)]
 pub struct Candidate {
     pub rows: u32,
@@ -56,12 +56,12 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    /// A segment that is not being merged.
+    /// The rows of a segment that is not being merged.
     pub fn of(Settled { segment, dead_share, overrun, .. }: &Settled) -> Candidate {
         Candidate {
             rows: segment.rows.len(),
             bytes: segment.bytes() as f64,
-            debt_bytes: segment.debt_bytes() as f64,
+            debt_bytes: 0.0,
             dead_share: *dead_share,
             overrun: *overrun.lock(),
             claimed: false,
@@ -69,12 +69,44 @@ impl Candidate {
         }
     }
 
-    fn dead_bytes(&self) -> f64 {
+    /// All of these as one.
+    pub fn joined<'a>(all: impl Iterator<Item = &'a Candidate>) -> Candidate {
+        let (mut joined, mut dead_bytes) = (Candidate::default(), 0.0);
+        for it in all {
+            dead_bytes += it.dead_bytes();
+            joined = Candidate {
+                rows: joined.rows.saturating_add(it.rows),
+                bytes: joined.bytes + it.bytes,
+                debt_bytes: joined.debt_bytes + it.debt_bytes,
+                dead_share: 0.0,
+                overrun: joined.overrun.into_iter().chain(it.overrun).reduce(f64::max),
+                claimed: joined.claimed || it.claimed,
+                held: joined.held || it.held,
+            };
+        }
+        Candidate { dead_share: dead_bytes / (joined.bytes - joined.debt_bytes).max(1.0), ..joined }
+    }
+
+    /// How few some neighbours could be merged to, if none that is written may have more than so many bytes.
+    pub fn fewest(all: &[Candidate], max_bytes: f64) -> usize {
+        let mut fewest = 0;
+        let mut room = 0.0;
+        for segment in all {
+            if segment.held || segment.live_bytes() > room {
+                fewest += 1;
+                room = if segment.held { 0.0 } else { max_bytes };
+            }
+            room -= segment.live_bytes();
+        }
+        fewest
+    }
+
+    pub fn dead_bytes(&self) -> f64 {
         (self.bytes - self.debt_bytes) * self.dead_share
     }
 
     /// About what merging it writes. Never zero.
-    fn live_bytes(&self) -> f64 {
+    pub fn live_bytes(&self) -> f64 {
         self.bytes - self.dead_bytes() + 1.0
     }
 }
@@ -121,22 +153,34 @@ impl Policy {
 
     /// Whether merges are not keeping up with a table's flushes.
     pub fn is_behind(&self, table: &[Candidate]) -> bool {
-        let allowed = self.max_segments(table).max(self.max_segments).max(self.tolerated_segments);
-        table.iter().filter(|segment| !segment.claimed).count() > allowed + SPARE_SEGMENTS
+        self.are_far_too_many(table.iter().filter(|segment| !segment.claimed).count(), self.max_segments(table))
+    }
+
+    pub(super) fn are_far_too_many(&self, parts: usize, allowed: usize) -> bool {
+        parts > allowed.max(self.max_segments).max(self.tolerated_segments) + SPARE_SEGMENTS
     }
 
     /// How many segments a table may have before some are merged.
     pub fn max_segments(&self, table: &[Candidate]) -> usize {
-        let full_bytes = self.full_bytes(table);
-        let mut fewest = 0;
-        let mut room = 0.0;
-        for segment in table {
-            if segment.held || segment.live_bytes() > room {
-                fewest += 1;
-                room = if segment.held { 0.0 } else { full_bytes };
-            }
-            room -= segment.live_bytes();
-        }
+        self.max_parts(table, Candidate::fewest(table, self.full_bytes(table)))
+    }
+
+    /// The same for the runs of one that is swept, which could be brought down to so few. Each of the young ones lets the others be
+    /// merged less often, and a large table has more sizes between a flush and the whole.
+    pub(super) fn max_runs(&self, table: &[Candidate], fewest: usize) -> usize {
+        let is_large = MAX_JOINED * sum(table, Candidate::live_bytes) > self.full_segment_bytes;
+        self.max_parts(table, fewest) + 1 + usize::from(is_large)
+    }
+
+    pub(super) fn tolerates(&self, parts: usize) -> bool {
+        parts <= self.tolerated_segments
+    }
+
+    pub(super) fn is_loading(&self) -> bool {
+        self.max_segments == Policy::LOADING.max_segments
+    }
+
+    fn max_parts(&self, table: &[Candidate], fewest: usize) -> usize {
         let affordable = (sum(table, |segment| segment.bytes) / MIN_AVERAGE_BYTES) as usize;
         affordable
             .clamp(FEW_SEGMENTS, self.max_segments)
@@ -149,7 +193,7 @@ impl Policy {
         (largest.min(MAX_JOINED * sum(table, |segment| segment.bytes)) * (1.0 + MAX_BESIDE)) as u64
     }
 
-    fn full_bytes(&self, table: &[Candidate]) -> f64 {
+    pub(super) fn full_bytes(&self, table: &[Candidate]) -> f64 {
         let live_bytes = sum(table, Candidate::live_bytes);
         let fitting = (self.share_of_memory * self.memory.total_bytes as f64).max(MIN_MAX_JOINED * live_bytes);
         self.full_segment_bytes.max(MAX_JOINED_IF_LARGE * live_bytes).min(fitting)
@@ -157,13 +201,18 @@ impl Policy {
 
     /// The share of a table that may be dead, given the room on its disk.
     fn max_dead(&self, table: &[Candidate], room: f64) -> f64 {
+        // Writes are refused once the room for two merges is gone.
+        self.max_dead_within(table, 1.0 - self.memory.share() - MEMORY_KEPT_FREE, room - 2.0 * self.full_bytes(table))
+    }
+
+    /// The same, given the share that the memory allows, and the bytes that the disk does.
+    pub(super) fn max_dead_within(&self, table: &[Candidate], by_memory: f64, room: f64) -> f64 {
         let live_bytes = sum(table, Candidate::live_bytes);
         // A large table may have as many dead bytes as one that is just short of being large.
         let by_size = (self.max_dead * self.full_segment_bytes / (MAX_JOINED * live_bytes)).max(MAX_DEAD_IF_LARGE);
         let negligible = NEGLIGIBLE_MEMORY * self.memory.total_bytes as f64 / live_bytes;
-        let free = if self.is_outgrown { 1.0 } else { 1.0 - self.memory.share() - MEMORY_KEPT_FREE };
-        // Writes are refused once the room for two merges is gone.
-        let by_disk = if by_size < self.max_dead { (room - 2.0 * self.full_bytes(table)) / live_bytes } else { 1.0 };
+        let free = if self.is_outgrown { 1.0 } else { by_memory };
+        let by_disk = if by_size < self.max_dead { room / live_bytes } else { 1.0 };
         self.max_dead.min(by_size).min(free.max(negligible).min(by_disk).max(MIN_MAX_DEAD))
     }
 
@@ -174,7 +223,7 @@ impl Policy {
     pub fn choose(&self, table: &[Candidate], room: f64) -> Option<Range<usize>> {
         let free = || table.iter().filter(|segment| !segment.claimed);
         let busy = free().count() < table.len();
-        if busy && table.len() <= self.tolerated_segments {
+        if busy && self.tolerates(table.len()) {
             return None;
         }
         let bytes = sum(table, |segment| segment.bytes);
@@ -201,18 +250,29 @@ impl Policy {
             if most_written(sources, table) > room || written > max_written && (busy || sources.len() > 1) {
                 return None;
             }
-            let freed = sum(sources, Candidate::dead_bytes) / written;
-            // How many times the average byte's segment doubles. It is greatest for many sources of one size.
-            let doublings =
-                sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
-            if crowded {
-                // A small merge removes a segment as surely as a large one.
-                (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
-            } else {
-                (freed > max_dead / (1.0 - max_dead)).then_some(freed + 0.1 * doublings)
-            }
+            if crowded { worth_joining(sources) } else { worth_rewriting(sources, max_dead) }
         })
     }
+}
+
+/// What a merge is worth in a table that has too many parts. A small one removes a part as surely as a large one.
+pub fn worth_joining(sources: &[Candidate]) -> Option<f64> {
+    let (freed, doublings) = gains(sources);
+    (sources.len() > 1).then(|| (doublings + 3.0 * freed) / sum(sources, Candidate::live_bytes).powf(0.4))
+}
+
+/// And in one of which more than some share is dead.
+pub fn worth_rewriting(sources: &[Candidate], max_dead: f64) -> Option<f64> {
+    let (freed, doublings) = gains(sources);
+    (freed > max_dead / (1.0 - max_dead)).then_some(freed + 0.1 * doublings)
+}
+
+/// The bytes that a merge frees for each that it writes, and how many times the average byte's part doubles. That is greatest for many
+/// sources of one size.
+fn gains(sources: &[Candidate]) -> (f64, f64) {
+    let written = sum(sources, Candidate::live_bytes);
+    let doublings = sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
+    (sum(sources, Candidate::dead_bytes) / written, doublings)
 }
 
 /// The bytes that a merge of some of a table's segments may write. Dead terms' counts stay until they meet their debts.
@@ -228,16 +288,22 @@ pub fn overrun(sources: &[Candidate]) -> f64 {
 
 /// Of the runs of segments that could be merged, the one that is worth most.
 fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Option<Range<usize>> {
-    (0..table.len())
-        .flat_map(|start| (start + 1..=table.len().min(start + MAX_SOURCES)).map(move |end| start..end))
-        .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed && !segment.held))
-        .filter(|run| table[run.clone()].iter().map(|segment| u64::from(segment.rows)).sum::<u64>() <= MAX_ROWS)
-        .filter_map(|run| Some((worth(&table[run.clone()])?, run)))
-        .max_by(|a, b| a.0.total_cmp(&b.0))
-        .map(|(_, run)| run)
+    let best = best_of(table.len(), |run| {
+        let sources = &table[run.clone()];
+        let are_free = sources.iter().all(|segment| !segment.claimed && !segment.held);
+        let rows = sources.iter().map(|segment| u64::from(segment.rows)).sum::<u64>();
+        Some(((are_free && rows <= MAX_ROWS).then(|| worth(sources))??, run))
+    });
+    best.map(|(_, run)| run)
 }
 
-fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
+/// What `judge` makes of the few neighbours among so many that it finds worth most.
+pub fn best_of<T>(len: usize, judge: impl Fn(Range<usize>) -> Option<(f64, T)>) -> Option<(f64, T)> {
+    let all = (0..len).flat_map(|start| (start + 1..=len.min(start + MAX_SOURCES)).map(move |end| start..end));
+    all.filter_map(judge).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+pub fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
     segments.iter().map(of).sum()
 }
 

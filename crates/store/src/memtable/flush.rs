@@ -113,8 +113,10 @@ impl Source for Frozen<'_> {
     fn vocabulary_changes(&self) -> Vec<u8> {
         self.numbered.as_ref().map(|numbered| numbered.changes.clone()).unwrap_or_default()
     }
+}
 
-    fn source_terms(&self) -> impl SourceTerms {
+impl Frozen<'_> {
+    pub fn terms(&self) -> impl SourceTerms {
         let unread = self.terms.sorted(|_, _| true);
         FrozenTerms::new(&self.contents, &self.terms, self.numbered.as_ref(), unread)
     }

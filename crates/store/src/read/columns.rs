@@ -1,11 +1,12 @@
 //! Gathering columns.
 
+use super::members::{Share, each_share};
 use super::part::Kind;
 use crate::memtable::Memtable;
 use crate::{Key, RowId};
 use epochal_segment::column::{Bounds, Column, ColumnKey, Shape};
 use epochal_segment::time_limit::count_values;
-use epochal_segment::{Cells, Encoding, RowArray, SourceColumn};
+use epochal_segment::{Cells, Encoding, Layout, Members, RowArray, SourceColumn};
 use std::{cell::Cell, ops::RangeInclusive};
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
@@ -16,6 +17,8 @@ pub struct Numbers<'a>(Of<'a>);
 #[derive(Clone, Copy)]
 enum Of<'a> {
     Segment(Cells<'a>),
+    /// With the column of their header, which has no values.
+    Segments(&'a Members, Cells<'a>),
     /// With the column's place, and its shape at the snapshot's epoch.
     Memtable(&'a Memtable, usize, Shape),
 }
@@ -24,6 +27,7 @@ impl<'a> Numbers<'a> {
     pub(super) fn new(part: Kind<'a>, key: ColumnKey) -> Option<Numbers<'a>> {
         Some(Numbers(match part {
             Kind::Segment(segment, _) => Of::Segment(segment.rows.column(key)?),
+            Kind::Segments(members) => Of::Segments(members, members.header.rows.column(key)?),
             Kind::Memtable(memtable, extent) => {
                 let contents = memtable.read();
                 let place = contents.column(key)?;
@@ -32,10 +36,14 @@ impl<'a> Numbers<'a> {
         }))
     }
 
+    pub(super) fn of_segment(cells: Cells<'a>) -> Numbers<'a> {
+        Numbers(Of::Segment(cells))
+    }
+
     /// The bounds of the whole part.
     pub fn bounds(&self) -> Bounds {
         match self.0 {
-            Of::Segment(cells) => cells.layout.bounds,
+            Of::Segment(cells) | Of::Segments(_, cells) => cells.layout.bounds,
             Of::Memtable(.., shape) => shape.bounds,
         }
     }
@@ -45,8 +53,8 @@ impl<'a> Numbers<'a> {
         let Bounds { min, max, .. } = self.bounds();
         let low = min.max(*range.start());
         let high = max.min(*range.end());
-        match self.0 {
-            Of::Segment(Cells { layout, .. }) if low <= high && layout.list().is_none() => {
+        match self.layout() {
+            Some(layout) if low <= high && layout.list().is_none() => {
                 let step = layout.divisor.max(1);
                 let first = min.wrapping_add_unsigned(low.abs_diff(min).next_multiple_of(step));
                 first..=min.wrapping_add_unsigned(high.abs_diff(min) / step * step)
@@ -58,14 +66,14 @@ impl<'a> Numbers<'a> {
     /// The same, but it ends just before the next number that there could be, as a code does.
     pub(super) fn snap(&self, range: &RangeInclusive<i64>) -> RangeInclusive<i64> {
         let tight = self.tighten(range);
-        let step = self.in_segment().filter(|it| it.layout.list().is_none()).map_or(1, |it| it.layout.divisor.max(1));
+        let step = self.layout().filter(|it| it.list().is_none()).map_or(1, |it| it.divisor.max(1));
         if tight.is_empty() { tight } else { *tight.start()..=tight.end().saturating_add_unsigned(step - 1) }
     }
 
     /// Whether a row may have several numbers. If not, [`lowest`](Self::lowest) tells everything.
     pub fn is_multi_valued(&self) -> bool {
         match self.0 {
-            Of::Segment(cells) => cells.layout.list().is_some(),
+            Of::Segment(cells) | Of::Segments(_, cells) => cells.layout.list().is_some(),
             Of::Memtable(.., shape) => shape.is_multi_valued,
         }
     }
@@ -78,21 +86,42 @@ impl<'a> Numbers<'a> {
     /// Whether it is the same column as another of its part.
     pub fn is(&self, other: &Numbers) -> bool {
         match (self.0, other.0) {
-            (Of::Segment(ours), Of::Segment(theirs)) => std::ptr::eq(ours.layout, theirs.layout),
+            (Of::Segment(ours), Of::Segment(theirs)) | (Of::Segments(_, ours), Of::Segments(_, theirs)) => {
+                std::ptr::eq(ours.layout, theirs.layout)
+            }
             (Of::Memtable(_, ours, _), Of::Memtable(_, theirs, _)) => ours == theirs,
             _ => false,
         }
     }
 
-    /// Each row's number in those of some columns of one segment that have no more, with the column. A record is loaded and
+    /// Each row's number in those of some columns of one run that have no more, with the column. A record is loaded and
     /// verified once for all of them.
     pub fn of_several(
         columns: impl Iterator<Item = Numbers<'a>>,
         rows: &[RowId],
     ) -> Vec<(Numbers<'a>, Vec<Option<i64>>)> {
+        let columns = Vec::from_iter(columns.filter(|it| !it.is_multi_valued()));
+        let Some(Of::Segments(members, _)) = columns.first().map(|it| it.0) else {
+            return Numbers::of_one_segment(columns.iter().filter_map(Numbers::in_segment).collect(), rows);
+        };
+        let mut read = Vec::from_iter(columns.into_iter().map(|it| (it, Vec::with_capacity(rows.len()))));
+        read.sort_unstable_by_key(|(numbers, _)| numbers.key());
+        read.dedup_by_key(|(numbers, _)| numbers.key());
+        each_share(members, read[0].0.key(), rows, |Share { place, first, rows, .. }| {
+            let segment = &members.all()[place].segment.rows;
+            let own = Numbers::of_one_segment(read.iter().filter_map(|it| segment.column(it.0.key())).collect(), rows);
+            for (numbers, values) in &mut read {
+                let translation = members.translation(place, numbers.key());
+                let own = own.iter().filter(|(own, _)| own.key() == numbers.key()).flat_map(|(_, values)| values);
+                values.extend(own.map(|value| value.map(|value| translation.of(value))));
+                values.resize(first + rows.len(), None);
+            }
+        });
+        read
+    }
+
+    fn of_one_segment(mut cells: Vec<Cells<'a>>, rows: &[RowId]) -> Vec<(Numbers<'a>, Vec<Option<i64>>)> {
         const RECORDS_AHEAD: usize = 16;
-        let mut cells =
-            Vec::from_iter(columns.filter_map(|it| it.in_segment()).filter(|it| it.layout.list().is_none()));
         cells.sort_unstable_by_key(|cells| (cells.layout.field.first_bit(), cells.layout.key));
         cells.dedup_by_key(|cells| cells.layout.key);
         let mut read = Vec::new();
@@ -122,15 +151,12 @@ impl<'a> Numbers<'a> {
     /// Visits every number of these rows in order, with its row's place among them.
     pub fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
         match self.0 {
-            Of::Segment(cells) => {
-                if let Some(list) = cells.layout.list() {
-                    return cells.each_listed(list, counted(rows), each);
-                }
-                let mut window = cells.window();
-                for (place, row) in prefetched(cells, rows).enumerate() {
-                    cells.single(&mut window, row).into_iter().for_each(|value| each(place, value));
-                }
-            }
+            Of::Segment(_) => self.each_in_segment(rows, each),
+            Of::Segments(members, all) => each_share(members, all.layout.key, rows, |share| {
+                let Share { first, rows, numbers, translation, .. } = share;
+                let each = |place, value| each(first + place, translation.of(value));
+                numbers.inspect(|numbers| numbers.each_in_segment(rows, each));
+            }),
             Of::Memtable(memtable, column, _) => {
                 let contents = memtable.read();
                 let column = contents.column_at(column);
@@ -142,25 +168,35 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    #[inline]
+    fn each_in_segment(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        let Of::Segment(cells) = self.0 else { return };
+        if let Some(list) = cells.layout.list() {
+            return cells.each_listed(list, counted(rows), each);
+        }
+        let mut window = cells.window();
+        for (place, row) in prefetched(cells, rows).enumerate() {
+            cells.single(&mut window, row).into_iter().for_each(|value| each(place, value));
+        }
+    }
+
     /// Shows all the numbers of each of these rows at once, with its place among them. It is quicker for rows that have dozens.
     #[inline]
     pub fn each_array(&self, rows: &[RowId], mut each: impl FnMut(usize, RowArray)) {
-        fn plain(values: &[i64]) -> RowArray<'_> {
-            count_values(values.len());
-            RowArray::Plain(values)
-        }
         match self.0 {
-            Of::Segment(cells) => match cells.layout.list().filter(|list| list.width > 0) {
-                Some(list) => cells.each_array(list, counted(rows), each),
-                None => {
-                    let (mut window, mut values) = (cells.window(), Vec::new());
-                    for (place, row) in prefetched(cells, rows).enumerate() {
-                        values.clear();
-                        cells.each_value(&mut window, row, |value| values.push(value));
-                        each(place, plain(&values));
+            Of::Segment(cells) => each_array_in(cells, rows, each),
+            Of::Segments(members, all) => each_share(members, all.layout.key, rows, |share| {
+                let Share { first, rows, numbers, translation, .. } = share;
+                match numbers.and_then(|numbers| numbers.in_segment()) {
+                    Some(cells) if translation.changes_nothing() => {
+                        each_array_in(cells, rows, |place, array| each(first + place, array));
                     }
+                    Some(cells) => {
+                        each_value_in(cells, rows, |value| translation.of(value), |at, it| each(first + at, it))
+                    }
+                    None => (0..rows.len()).for_each(|place| each(first + place, plain(&[]))),
                 }
-            },
+            }),
             Of::Memtable(memtable, column, _) => {
                 let contents = memtable.read();
                 contents.column_at(column).gather(rows).enumerate().for_each(|(place, it)| each(place, plain(it)));
@@ -196,10 +232,17 @@ impl<'a> Numbers<'a> {
 
     /// How long lists have its values beside their postings, if they do.
     pub(super) fn encoding(&self) -> Option<&'a Encoding> {
-        self.in_segment()?.layout.encoding.as_ref()
+        self.layout()?.encoding.as_ref()
     }
 
-    /// The column, if the part is a segment.
+    /// What the part's lists go by, unless it is a memtable.
+    #[inline]
+    pub(super) fn layout(&self) -> Option<&'a Layout> {
+        let (Of::Segment(cells) | Of::Segments(_, cells)) = self.0 else { return None };
+        Some(cells.layout)
+    }
+
+    /// The column, if the part is one segment.
     #[inline]
     pub(super) fn in_segment(&self) -> Option<Cells<'a>> {
         let Of::Segment(cells) = self.0 else { return None };
@@ -220,14 +263,18 @@ impl<'a> Numbers<'a> {
     fn pick(&self, rows: &[RowId], out: &mut Vec<Option<i64>>, last: bool) {
         out.clear();
         match self.0 {
-            Of::Segment(cells) if cells.layout.list().is_none() => {
-                if append_copied(cells, rows, out) {
-                    return;
-                }
-                let mut window = cells.window();
-                out.extend(prefetched(cells, rows).map(|row| cells.single(&mut window, row)));
+            Of::Segment(cells) if cells.layout.list().is_none() => append_singles(cells, rows, out),
+            Of::Segments(members, all) if all.layout.list().is_none() => {
+                out.reserve(rows.len());
+                each_share(members, all.layout.key, rows, |Share { first, rows, numbers, translation, .. }| {
+                    numbers.and_then(|it| it.in_segment()).inspect(|&cells| append_singles(cells, rows, out));
+                    out.resize(first + rows.len(), None);
+                    if !translation.changes_nothing() {
+                        out[first..].iter_mut().flatten().for_each(|value| *value = translation.of(*value));
+                    }
+                });
             }
-            Of::Segment(_) => {
+            Of::Segment(_) | Of::Segments(..) => {
                 out.resize(rows.len(), None);
                 self.each(rows, |place, value| out[place] = out[place].filter(|_| !last).or(Some(value)));
             }
@@ -242,9 +289,32 @@ impl<'a> Numbers<'a> {
 
     fn either<T>(&self, segment: impl FnOnce(Cells<'a>) -> T, memtable: impl FnOnce(&Column) -> T) -> T {
         match self.0 {
-            Of::Segment(cells) => segment(cells),
+            Of::Segment(cells) | Of::Segments(_, cells) => segment(cells),
             Of::Memtable(table, place, _) => memtable(table.read().column_at(place)),
         }
+    }
+}
+
+fn plain(values: &[i64]) -> RowArray<'_> {
+    count_values(values.len());
+    RowArray::Plain(values)
+}
+
+#[inline]
+fn each_array_in(cells: Cells<'_>, rows: &[RowId], each: impl FnMut(usize, RowArray)) {
+    match cells.layout.list().filter(|list| list.width > 0) {
+        Some(list) => cells.each_array(list, counted(rows), each),
+        None => each_value_in(cells, rows, |value| value, each),
+    }
+}
+
+/// The same, by way of each value.
+fn each_value_in(cells: Cells<'_>, rows: &[RowId], change: impl Fn(i64) -> i64, mut each: impl FnMut(usize, RowArray)) {
+    let (mut window, mut values) = (cells.window(), Vec::new());
+    for (place, row) in prefetched(cells, rows).enumerate() {
+        values.clear();
+        cells.each_value(&mut window, row, |value| values.push(change(value)));
+        each(place, plain(&values));
     }
 }
 
@@ -264,6 +334,15 @@ fn prefetched(cells: Cells<'_>, rows: &[RowId]) -> impl Iterator<Item = RowId> {
     cells.prefetched(counted(rows))
 }
 
+/// Appends each row's number in a column that has no more.
+#[inline]
+fn append_singles(cells: Cells<'_>, rows: &[RowId], out: &mut Vec<Option<i64>>) {
+    if !append_copied(cells, rows, out) {
+        let mut window = cells.window();
+        out.extend(prefetched(cells, rows).map(|row| cells.single(&mut window, row)));
+    }
+}
+
 /// Appends each row's number in a column that has no more, and tells so, if its copy in memory has them all.
 fn append_copied(cells: Cells<'_>, rows: &[RowId], out: &mut Vec<Option<i64>>) -> bool {
     cells.append_copied(rows, out).map(|()| counted(rows)).is_some()
@@ -281,45 +360,84 @@ impl<'a> Keywords<'a> {
 
     /// A number above every ordinal of the snapshot's rows.
     pub fn distinct(&self) -> usize {
-        match self.0.0 {
-            Of::Segment(cells) => cells.distinct(),
-            Of::Memtable(.., shape) => shape.keywords as usize,
+        match (self.0.0, self.apart()) {
+            (_, Some((_, firsts))) => firsts[firsts.len() - 1] as usize,
+            (Of::Segment(cells) | Of::Segments(_, cells), _) => cells.distinct(),
+            (Of::Memtable(.., shape), _) => shape.keywords as usize,
         }
     }
 
     /// Whether ordinals sort as their keywords do.
     pub fn is_sorted(&self) -> bool {
-        matches!(self.0.0, Of::Segment(_))
+        self.sorted().is_some()
     }
 
-    /// A keyword's ordinal, unless no row here has it.
+    /// Whether no keyword has two. In a part of several segments, a column with very many keywords has one for each segment, and those
+    /// differ from one snapshot to the next.
+    pub fn have_one_ordinal_each(&self) -> bool {
+        self.apart().is_none()
+    }
+
+    /// A keyword's ordinal, unless no row here has it. They must [have one each](Self::have_one_ordinal_each).
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
+        assert!(self.have_one_ordinal_each(), "a keyword may have several ordinals");
         let in_memtable =
             |column: &Column| column.keywords.find(Key::new(keyword)).filter(|&it| (it as usize) < self.distinct());
         self.0.either(|cells| cells.ordinal(keyword), in_memtable)
     }
 
-    /// Those of some ascending keywords.
-    pub fn ordinals_of<'k>(&self, keywords: impl ExactSizeIterator<Item = &'k [u8]>) -> Vec<u32> {
-        match self.0.in_segment().filter(|cells| cells.distinct() < keywords.len().saturating_pow(2)) {
+    /// All those of some ascending keywords.
+    pub fn ordinals_of<'k>(&self, keywords: impl ExactSizeIterator<Item = &'k [u8]> + Clone) -> Vec<u32> {
+        if let Some((members, firsts)) = self.apart() {
+            let own = members.all().iter().map(|member| member.segment.rows.column(self.0.key()));
+            let of_member = |(cells, first): (Option<Cells<'a>>, &'a u32)| {
+                let own = cells.map(|cells| Keywords(Numbers::of_segment(cells)).ordinals_in_one(keywords.clone()));
+                own.into_iter().flatten().map(move |ordinal| first + ordinal)
+            };
+            return own.zip(firsts).flat_map(of_member).collect();
+        }
+        self.ordinals_in_one(keywords)
+    }
+
+    fn ordinals_in_one<'k>(&self, keywords: impl ExactSizeIterator<Item = &'k [u8]>) -> Vec<u32> {
+        match self.sorted().filter(|cells| cells.distinct() < keywords.len().saturating_pow(2)) {
             Some(cells) => cells.ordinals_of_many(keywords),
             None => keywords.filter_map(|keyword| self.ordinal(keyword)).collect(),
         }
     }
 
-    /// That of one, given its ordinal in another part. Large segments mostly have the same keywords of a facet.
+    /// That of one, given its ordinal in another part. Large runs mostly have the same keywords of a facet.
     pub fn ordinal_like(&self, keyword: &[u8], likely: Option<u32>) -> Option<u32> {
-        let is_it = |&ordinal: &u32| self.0.in_segment().is_some_and(|cells| cells.has_keyword(ordinal, keyword));
+        let is_it = |&ordinal: &u32| self.sorted().is_some_and(|cells| cells.has_keyword(ordinal, keyword));
         likely.filter(is_it).or_else(|| self.ordinal(keyword))
     }
 
     /// Appends an ordinal's keyword.
     pub fn keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
-        match self.0.0 {
-            Of::Segment(cells) => cells.append_keyword(ordinal, out),
-            Of::Memtable(table, place, _) => {
+        match (self.0.0, self.apart()) {
+            (_, Some((members, firsts))) => {
+                let place = firsts.partition_point(|&first| first <= ordinal) - 1;
+                let cells = members.all()[place].segment.rows.column(self.0.key()).expect("it has keywords");
+                cells.append_keyword(ordinal - firsts[place], out);
+            }
+            (Of::Segment(cells) | Of::Segments(_, cells), _) => cells.append_keyword(ordinal, out),
+            (Of::Memtable(table, place, _), _) => {
                 out.extend_from_slice(table.read().column_at(place).keywords.text(ordinal))
             }
         }
+    }
+
+    /// The column that has all of them in order, if there is one.
+    #[inline]
+    fn sorted(&self) -> Option<Cells<'a>> {
+        let (Of::Segment(cells) | Of::Segments(_, cells)) = self.0.0 else { return None };
+        (cells.distinct() > 0).then_some(cells)
+    }
+
+    /// If each of the part's segments numbers them for itself, those, and [where their ordinals begin](Members::first_ordinals).
+    #[inline]
+    fn apart(&self) -> Option<(&'a Members, &'a [u32])> {
+        let Of::Segments(members, all) = self.0.0 else { return None };
+        Some((members, (all.distinct() == 0).then(|| members.first_ordinals(all.layout.key))??))
     }
 }

@@ -1,13 +1,14 @@
 //! Counts a list's postings by their places, without making a seq or finding a row for each.
 
+use super::members::prefetch_in_members;
 use super::part::Kind;
 use super::{Numbers, Part, Postings, Sieve, Snapshot};
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_model::Seq;
+use epochal_model::{Epoch, Seq};
 use epochal_segment::mask::{self, Entry, Masks, Verdict};
 use epochal_segment::rank::ones;
 use epochal_segment::tuning::counting::MAX_TAKEN_BACK;
-use epochal_segment::{Decoded, LeftBehind, LiveView, RUN, Recalled};
+use epochal_segment::{Decoded, Fates, LeftBehind, LiveView, RUN, Recalled};
 use std::sync::Arc;
 
 /// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
@@ -54,14 +55,16 @@ impl<'a> Liveness<'a> {
     }
 
     fn tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8]) -> Option<u32> {
-        let Kind::Segment(segment, _) = part.kind else { return None };
-        segment.live_postings.tallied(&postings.whole_list()?, key, part.epoch)
+        part.run?.header.live_postings.tallied(&postings.whole_list()?, key, part.epoch)
     }
 
     /// What an earlier search has [kept](Self::keep_tally) under a key, and who has died since.
     pub fn tally(&mut self, sieve: &Sieve<'a>, key: &[u8]) -> Option<Recalled> {
         let share = Liveness::tallied(sieve.part, &sieve.postings, key)? as f32 / sieve.postings.len() as f32;
-        self.known.insert(Some(Box::new(self.recall(sieve, share + SHARE_FOR_TESTS)?))).as_mut()?.tally(key)
+        let known = self.known.insert(Some(Box::new(self.recall(sieve, share + SHARE_FOR_TESTS)?)));
+        // The dead are taken back out of it by their values, so they must still have their rows.
+        let whole_since = if let Kind::Segments(members) = sieve.part.kind { members.whole_since } else { Epoch(0) };
+        known.as_mut()?.tally(key).filter(|(tally, _)| tally.get().epoch >= whole_since)
     }
 
     /// Offers the counts of all of the list's live postings that meet some condition. The key must tell what they mean.
@@ -100,11 +103,13 @@ impl<'a> Liveness<'a> {
 
     fn recall(&self, sieve: &Sieve<'a>, share: f32) -> Option<LiveView<'a>> {
         let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
-        let Kind::Segment(segment, _) = sieve.part.kind else { return None };
-        // An epoch that the live docs serve sees all the deletes that the segment was opened with, which are in no log.
-        let is_served = segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch));
+        let is_served = match sieve.part.kind {
+            // One that a pin reads may have rows that are yet to be born, which are in no log.
+            Kind::Segment(segment, _) => segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch)),
+            _ => true,
+        };
         let list = sieve.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
-        segment.live_postings.of(list, epoch, share, allowance)
+        sieve.part.run?.header.live_postings.of(list, epoch, share, allowance)
     }
 }
 
@@ -152,26 +157,41 @@ impl<'a> Sieve<'a> {
     /// What it leaves open, the rows must tell. `None` if no bitmap serves the snapshot.
     fn look_up_in_bitmap(&self, wanted: &Masks) -> Option<Verdict> {
         self.postings.base()?;
+        if let Kind::Segments(members) = self.part.kind {
+            let load = |offsets: &_, wanted| prefetch_in_members(members, offsets, wanted);
+            return Some(
+                self.fates(wanted, load, |offsets, wanted| self.part.look_up_in_members(members, offsets, wanted)),
+            );
+        }
         self.part.with_live_bitmap(|bitmap| {
-            let mut verdict = Verdict::exactly(Masks::like(wanted));
-            let look_up = |(block, mask): Entry, offsets: &Decoded| {
-                let (mut alive, mut doubtful) = (0, 0);
-                for (offsets, wanted, start) in runs(offsets, mask) {
-                    let fates = bitmap.look_up(offsets, wanted);
-                    alive |= Mask::from(fates.alive) << start;
-                    doubtful |= Mask::from(fates.doubtful) << start;
-                }
-                verdict.possible.push(block as usize, alive | doubtful);
-                if doubtful != 0 {
-                    verdict.open.push(block as usize, doubtful);
-                }
-            };
-            let load = |mask, offsets: &Decoded| {
-                runs(offsets, mask).for_each(|(offsets, wanted, _)| bitmap.prefetch_run(offsets, wanted))
-            };
-            self.decode_ahead(wanted, load, look_up);
-            verdict
+            let load = |offsets: &_, wanted| bitmap.prefetch_run(offsets, 0, wanted);
+            self.fates(wanted, load, |offsets, wanted| bitmap.look_up(offsets, 0, wanted))
         })
+    }
+
+    /// Shows each run of offsets with its wanted places to `load`, and some time later to `look_up`.
+    #[inline]
+    fn fates(
+        &self,
+        wanted: &Masks,
+        load: impl Fn(&[u32; RUN], u64),
+        look_up: impl Fn(&[u32; RUN], u64) -> Fates,
+    ) -> Verdict {
+        let mut verdict = Verdict::exactly(Masks::like(wanted));
+        let load = |mask, offsets: &Decoded| runs(offsets, mask).for_each(|(offsets, wanted, _)| load(offsets, wanted));
+        self.decode_ahead(wanted, load, |(block, mask), offsets| {
+            let (mut alive, mut doubtful) = (0, 0);
+            for (offsets, wanted, start) in runs(offsets, mask) {
+                let fates = look_up(offsets, wanted);
+                alive |= Mask::from(fates.alive) << start;
+                doubtful |= Mask::from(fates.doubtful) << start;
+            }
+            verdict.possible.push(block as usize, alive | doubtful);
+            if doubtful != 0 {
+                verdict.open.push(block as usize, doubtful);
+            }
+        });
+        verdict
     }
 
     /// The postings whose seqs pass a test, which is asked in their order. Some time before, `load` is shown each of them,

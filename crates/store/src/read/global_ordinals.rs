@@ -1,12 +1,12 @@
 //! Global ordinals: one set of numbers for a column's keywords, in all parts of a snapshot.
 //!
 //! Each part has its own ordinals, so a facet would have to spell every bucket in every part, and merge them by their
-//! bytes. Instead the segment with the most keywords lends its ordinals to the others, which remember theirs in it.
+//! bytes. Instead the run with the most keywords lends its ordinals to the others, which remember theirs in it.
 
 use super::part::Kind;
 use super::{Keywords, Part, Snapshot};
 use epochal_model::ColumnId;
-use epochal_segment::Segment;
+use epochal_segment::Header;
 use epochal_segment::column::ColumnKey;
 use epochal_segment::damage::{evened, unevened};
 use epochal_segment::ordinal_maps::Table;
@@ -23,7 +23,7 @@ const PARITY_BIT: u32 = 15;
 /// Ordinals for most of a snapshot's keywords in one column. They sort as the keywords do.
 #[derive(Clone, Copy)]
 pub struct GlobalOrdinals<'a> {
-    lender: &'a Arc<Segment>,
+    lender: &'a Arc<Header>,
     /// The keywords that have a number, and what it is.
     pub keywords: Keywords<'a>,
     column: ColumnId,
@@ -37,28 +37,28 @@ pub struct OrdinalMap<'a> {
 }
 
 impl Snapshot {
-    /// Global ordinals for a column, unless no segment has keywords in it, or one has very many.
+    /// Global ordinals for a column, unless no run has keywords in it, or one has very many.
     pub fn global_ordinals(&self, column: ColumnId) -> Option<GlobalOrdinals<'_>> {
-        let offers = self.table.segments.iter().zip(self.parts()).filter_map(|(settled, part)| {
-            Some(GlobalOrdinals { lender: &settled.segment, keywords: part.keywords(column)?, column })
+        let offers = self.parts().filter_map(|part| {
+            Some(GlobalOrdinals { lender: &part.run?.header, keywords: part.keywords(column)?, column })
         });
         // Of equals, the oldest lasts longest.
         let fullest = offers.min_by_key(|offer| std::cmp::Reverse(offer.keywords.distinct()));
-        fullest.filter(|global_ordinals| global_ordinals.keywords.distinct() <= MAX_KEYWORDS)
+        fullest.filter(|it| it.keywords.distinct() <= MAX_KEYWORDS && it.keywords.is_sorted())
     }
 }
 
 impl<'a> GlobalOrdinals<'a> {
-    /// For a part that has keywords in the column.
+    /// `None` unless the part has lists, and keywords in the column that have [one ordinal each](Keywords::have_one_ordinal_each).
     pub fn map_from(&self, part: Part<'a>) -> Option<OrdinalMap<'a>> {
-        let from = part.keywords(self.column)?;
+        let from = part.keywords(self.column).filter(Keywords::have_one_ordinal_each)?;
         let key = ColumnKey::Keywords(self.column);
         let len = from.distinct().min(MAX_KEYWORDS);
         let mut known = match part.kind {
-            Kind::Segment(segment, _) => segment.ordinal_maps.0.lock(),
             Kind::Memtable(memtable, _) => memtable.ordinal_maps.0.lock(),
+            _ => part.run?.header.ordinal_maps.0.lock(),
         };
-        // The weak reference keeps a later segment from taking a former lender's address.
+        // The weak reference keeps a later run from taking a former lender's address.
         let fits =
             |(lender, table): &&(Weak<_>, Table)| lender.as_ptr() == Arc::as_ptr(self.lender) && table.len() >= len;
         let table = known.get(&key).filter(fits).map(|(_, table)| table.clone()).unwrap_or_else(|| {

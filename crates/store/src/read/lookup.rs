@@ -32,7 +32,7 @@ impl Snapshot {
             }
             likely.clone_from(&missing);
             match part.kind {
-                Kind::Segment(segment, _) => segment.sift(&mut likely),
+                Kind::Segment(..) | Kind::Segments(_) => part.run.into_iter().for_each(|run| run.sift(&mut likely)),
                 Kind::Memtable(memtable, _) => {
                     let stripes = memtable.terms.read_all();
                     let dictionary = |key| &stripes.home(key).dictionary;
@@ -65,12 +65,12 @@ impl Snapshot {
 
     /// As [`find_all`](Self::find_all), for [`row`](Self::row).
     pub fn rows(&self, seqs: impl Iterator<Item = Seq>) -> Vec<Option<Row<'_>>> {
-        let home = |seq| (seq, self.parts().find(|part| part.seqs().contains(&seq)));
+        let home = |seq| (seq, self.row_parts().find(|part| part.seqs().contains(&seq)));
         let homes: SmallVec<[_; 16]> = seqs.map(home).collect();
         let in_segments = || {
             homes.iter().filter_map(|&(seq, part)| match part?.kind {
                 Kind::Segment(segment, dead) => Some((seq, segment, dead)),
-                Kind::Memtable(..) => None,
+                _ => None,
             })
         };
         in_segments().for_each(|(seq, segment, _)| segment.rows.prefetch_rank(seq));
@@ -88,6 +88,7 @@ impl Row<'_> {
     fn prefetch_blob(&self) {
         match self.part.kind {
             Kind::Segment(segment, _) => segment.rows.prefetch_blob(self.row),
+            Kind::Segments(_) => {}
             Kind::Memtable(memtable, _) => memtable.read().prefetch_row(self.row),
         }
     }

@@ -8,6 +8,7 @@ mod columns;
 mod counting;
 mod global_ordinals;
 mod lookup;
+mod members;
 mod part;
 mod postings;
 mod scan;
@@ -37,12 +38,13 @@ pub use word_sets::{Hosted, Sighting, WordSet};
 pub use words::{Companion, Frequency};
 
 use crate::memtable::{Extent, Memtable};
+use crate::runs::TableRun;
 use crate::store::Table;
 use crate::words::WordLists;
 use crate::{Key, RowId};
 use epochal_model::{ColumnId, Epoch, IndexId, LogTime, Seq};
-use epochal_segment::Allowance;
 use epochal_segment::column::ColumnKey;
+use epochal_segment::{Allowance, SortedRun};
 use part::Kind;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -92,16 +94,19 @@ impl Snapshot {
         self.vectors.as_deref()
     }
 
-    /// The parts, whose ranges of seqs ascend and do not overlap. Replicas cut a table into different parts, so only
-    /// seqs and terms mean anything outside a snapshot.
+    /// The parts that have lists. The ranges of seqs of those that have any one term ascend and do not overlap. But while lists are being
+    /// merged, the parts for different terms may, so [`Part::id`] is what tells them apart. Replicas cut a table into different parts, so
+    /// only seqs and terms mean anything outside a snapshot.
     pub fn parts(&self) -> impl DoubleEndedIterator<Item = Part<'_>> + ExactSizeIterator {
-        let Table { segments, memtables, rewind, .. } = &*self.table;
-        (0..segments.len() + memtables.len()).map(|place| {
-            let kind = match place.checked_sub(segments.len()) {
-                None => Kind::Segment(&segments[place].segment, &segments[place].dead),
-                Some(place) => Kind::Memtable(&memtables[place], self.extents[place]),
-            };
-            Part { kind, epoch: self.epoch, unborn: rewind.unborn.unwrap_or(Seq::MAX) }
+        let Table { segments, runs, memtables, .. } = &*self.table;
+        (0..runs.len() + memtables.len()).map(|place| match runs.get(place) {
+            Some(TableRun { run, members: Some(members), .. }) => self.part(place, Kind::Segments(members), Some(run)),
+            Some(&TableRun { ref run, first, .. }) => {
+                self.part(place, Kind::Segment(&segments[first].segment, &segments[first].dead), Some(run))
+            }
+            None => {
+                self.part(place, Kind::Memtable(&memtables[place - runs.len()], self.extents[place - runs.len()]), None)
+            }
         })
     }
 
@@ -109,32 +114,44 @@ impl Snapshot {
         &self.table.memtables
     }
 
+    /// Parts that have each row once, and whose ranges of seqs ascend and do not overlap. They need not have any lists.
+    pub fn row_parts(&self) -> impl DoubleEndedIterator<Item = Part<'_>> {
+        let Table { segments, runs, memtables, .. } = &*self.table;
+        let places = segments.iter().zip(runs.len() + memtables.len()..runs.len() + memtables.len() + segments.len());
+        let of_segments = places.map(|(it, place)| self.part(place, Kind::Segment(&it.segment, &it.dead), None));
+        of_segments.chain(self.parts().skip(runs.len()))
+    }
+
+    #[inline]
+    fn part<'a>(&self, place: usize, kind: Kind<'a>, run: Option<&'a SortedRun>) -> Part<'a> {
+        Part { kind, run, id: place as u32, epoch: self.epoch, unborn: self.table.rewind.unborn.unwrap_or(Seq::MAX) }
+    }
+
     /// A term's count, exactly.
     pub fn count(&self, term: &[u8]) -> i64 {
         let key = Key::new(term);
-        let Table { segments, memtables, term_cache, rewind } = &*self.table;
-        let entries = term_cache.look_up(segments, key);
+        let Table { runs, memtables, term_cache, rewind, .. } = &*self.table;
+        let entries = term_cache.look_up(runs, key);
         let in_memtables = memtables.iter().filter_map(|memtable| memtable.terms.find(key));
         let unsettled = in_memtables.map(|(term, stripe)| stripe.net(term.local(), self.epoch));
-        entries.iter().flatten().map(|entry| entry.shape.net()).chain(unsettled).fold(rewind.of(key), i64::wrapping_add)
+        entries.iter().flatten().map(|it| it.entry.shape.net()).chain(unsettled).fold(rewind.of(key), i64::wrapping_add)
     }
 
-    /// Each part, with a term's postings there. It is quicker than asking the parts one by one.
+    /// Each part that could have a term, with its postings there. It is quicker than asking the parts one by one.
     pub fn postings(&self, term: &[u8]) -> impl Iterator<Item = (Part<'_>, Option<Postings<'_>>)> {
         let key = Key::new(term);
-        let entries = self.table.term_cache.look_up(&self.table.segments, key);
-        self.parts().enumerate().map(move |(place, part)| match part.kind {
-            Kind::Segment(segment, _) => {
-                (part, entries[place].and_then(|entry| Postings::of_segment(segment.list_at(entry)?, part.unborn)))
-            }
-            Kind::Memtable(..) => (part, part.postings(key)),
+        let entries = self.table.term_cache.look_up(&self.table.runs, key);
+        self.parts().enumerate().filter_map(move |(place, part)| match (part.run, entries.get(place)) {
+            (Some(run), Some(&Some(entry))) => Some((part, run.list_at(entry).and_then(|list| part.postings_of(list)))),
+            (Some(run), _) => run.answers_for(key.bytes).then_some((part, None)),
+            (None, _) => Some((part, part.postings(key))),
         })
     }
 
     /// The newest living row that has a term.
     pub fn find(&self, term: &[u8]) -> Option<Row<'_>> {
         let key = Key::new(term);
-        self.table.segments.iter().for_each(|settled| settled.segment.prefetch(key));
+        self.table.runs.iter().for_each(|it| it.run.prefetch(key));
         self.parts().rev().find_map(|part| self.find_in(part, key))
     }
 
@@ -152,7 +169,7 @@ impl Snapshot {
 
     /// A row, if it is alive.
     pub fn row(&self, seq: Seq) -> Option<Row<'_>> {
-        Row::find(self.parts().find(|part| part.seqs().contains(&seq))?, seq)
+        Row::find(self.row_parts().find(|part| part.seqs().contains(&seq))?, seq)
     }
 }
 
@@ -166,6 +183,11 @@ pub struct Row<'a> {
 
 impl<'a> Row<'a> {
     fn find(part: Part<'a>, seq: Seq) -> Option<Row<'a>> {
+        let part = match part.kind {
+            Kind::Segments(members) if members.all().is_empty() => return None,
+            Kind::Segments(members) => part.member(&members.all()[members.around_seq(seq).0]),
+            _ => part,
+        };
         part.row(seq).map(|row| Row { part, row, seq })
     }
 
@@ -201,6 +223,7 @@ impl<'a> Row<'a> {
                     first
                 })
             }
+            Kind::Segments(_) => unreachable!("a row knows its own segment"),
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
                 keys.map(|key| contents.column_at(contents.column(key)?).of(self.row).first().copied())

@@ -1,5 +1,6 @@
 //! One part of a snapshot.
 
+use super::members::each_row_in_members;
 use super::{Keywords, Numbers, Postings};
 use crate::memtable::{Contents, Extent, Memtable};
 use epochal_model::{ColumnId, Epoch, Seq};
@@ -7,7 +8,7 @@ use epochal_segment::column::ColumnKey;
 use epochal_segment::deletes::RowSet;
 use epochal_segment::rank::ones;
 use epochal_segment::{Key, RowId, mask};
-use epochal_segment::{LiveBitmap, RUN, Segment};
+use epochal_segment::{List, LiveBitmap, Member, Members, RUN, Segment, SortedRun};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
@@ -15,6 +16,9 @@ use std::ops::Range;
 #[derive(Clone, Copy)]
 pub struct Part<'a> {
     pub(super) kind: Kind<'a>,
+    /// The one that has its lists, unless it is a memtable, or has only rows.
+    pub(super) run: Option<&'a SortedRun>,
+    pub(super) id: u32,
     pub(super) epoch: Epoch,
     /// Under a pin, a segment may have rows that are too new. They are those from this seq on.
     pub(super) unborn: Seq,
@@ -24,15 +28,24 @@ pub struct Part<'a> {
 pub(super) enum Kind<'a> {
     /// With its settled deletes.
     Segment(&'a Segment, &'a RowSet),
+    /// Those of a run that is no segment's own.
+    Segments(&'a Members),
     Memtable(&'a Memtable, Extent),
 }
 
 impl<'a> Part<'a> {
+    /// Tells it from the other parts of its snapshot.
+    #[inline]
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
     /// A range that covers its rows. It is empty if the part only carries counts.
     #[inline]
     pub fn seqs(&self) -> Range<Seq> {
         match self.kind {
             Kind::Segment(segment, _) => segment.rows.seqs(),
+            Kind::Segments(members) => members.header.rows.seqs(),
             Kind::Memtable(memtable, extent) => memtable.base..memtable.base + Seq::from(extent.span),
         }
     }
@@ -42,12 +55,25 @@ impl<'a> Part<'a> {
         matches!(self.kind, Kind::Memtable(..))
     }
 
+    /// Whether its rows are merged apart from its lists, so that a dead posting may have lost its row. That one's values may then be read as
+    /// those of some other.
+    pub fn may_lack_rows(&self) -> bool {
+        matches!(self.kind, Kind::Segments(_))
+    }
+
     /// A term's postings, if it has any here. They include dead rows, but none born after the snapshot.
     pub fn postings(&self, key: Key<'_>) -> Option<Postings<'a>> {
         match self.kind {
-            Kind::Segment(segment, _) => Postings::of_segment(segment.list(key)?, self.unborn),
             Kind::Memtable(memtable, extent) => Postings::of_memtable(memtable, extent, key),
+            _ => self.postings_of(self.run?.list(key)?),
         }
+    }
+
+    /// Those of one of its run's lists.
+    #[inline]
+    pub(super) fn postings_of(&self, list: List<'a>) -> Option<Postings<'a>> {
+        let has_no_rows = matches!(self.kind, Kind::Segments(members) if members.all().is_empty());
+        Postings::of_segment(list, self.unborn).filter(|_| !has_no_rows)
     }
 
     /// Replaces `out` with the row of each seq, where it is in this part and alive.
@@ -61,6 +87,10 @@ impl<'a> Part<'a> {
                 segment.rows.find_all(seqs, out);
                 segment.deletes.sift(dead, self.epoch, out);
             }
+            Kind::Segments(members) => self.ask_members(members, (seqs, true), out, |member, seqs, out| {
+                self.member(member).rows(seqs, out);
+                out.iter_mut().for_each(|row| *row = row.map(|row| member.first_row + row));
+            }),
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
                 self.rows_in(&contents, seqs, out);
@@ -72,6 +102,9 @@ impl<'a> Part<'a> {
     /// Replaces `out` with whether each of some ascending seqs is in this part and alive. In a large segment, this takes
     /// under half of the time of [`rows`](Self::rows).
     pub fn alive(&self, seqs: &[Seq], out: &mut Vec<bool>) {
+        if let Kind::Segments(members) = self.kind {
+            return self.ask_members(members, (seqs, false), out, |it, seqs, out| self.member(it).alive(seqs, out));
+        }
         out.clear();
         let doubtful = self.with_live_bitmap(|bitmap| {
             let base = self.seqs().start;
@@ -80,13 +113,13 @@ impl<'a> Part<'a> {
                 let offset_of = |seq: &Seq| seq.wrapping_sub(base).min(u32::MAX.into()) as u32;
                 offsets.iter_mut().zip(seqs).for_each(|(offset, seq)| *offset = offset_of(seq));
                 let wanted = mask::first(seqs.len()) as u64;
-                bitmap.prefetch_run(&offsets, wanted);
+                bitmap.prefetch_run(&offsets, 0, wanted);
                 (offsets, wanted)
             });
             let mut doubtful = Vec::new();
             let mut next = runs.next();
             while let Some((offsets, wanted)) = std::mem::replace(&mut next, runs.next()) {
-                let fates = bitmap.look_up(&offsets, wanted);
+                let fates = bitmap.look_up(&offsets, 0, wanted);
                 doubtful.extend(ones(fates.doubtful).map(|place| out.len() + place as usize));
                 out.extend((0..wanted.count_ones()).map(|place| fates.alive >> place & 1 == 1));
             }
@@ -148,6 +181,11 @@ impl<'a> Part<'a> {
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
         match self.kind {
             Kind::Segment(segment, _) => segment.rows.blob(row, out),
+            Kind::Segments(members) => {
+                let place = members.by_rows(&[row]).next().expect("it is in some segment").0;
+                let Member { segment, first_row, .. } = &members.all()[place];
+                segment.rows.blob(row - first_row, out);
+            }
             Kind::Memtable(memtable, _) => {
                 // A blob can be huge, so it is copied after the lock is released.
                 let blob = memtable.read().blob(row);
@@ -173,6 +211,7 @@ impl<'a> Part<'a> {
             Kind::Segment(segment, dead) => {
                 segment.rows.find(seq).filter(|&row| !dead.contains(row) && !segment.deletes.is_dead(row, self.epoch))
             }
+            Kind::Segments(_) => unreachable!("its segments are asked one by one"),
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
                 self.row_in(&contents, seq).filter(|&row| !contents.deletes.is_dead(row, self.epoch))
@@ -185,9 +224,8 @@ impl<'a> Part<'a> {
     pub(super) fn each_row(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
         let mut rows = Vec::new();
         match self.kind {
-            // The live docs are likelier to be in the processor's cache than the ranks in the file are.
-            Kind::Segment(Segment { live_docs: Some(live_docs), .. }, _) => return live_docs.each_row(seqs, each),
-            Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),
+            Kind::Segment(segment, _) => return segment.rows.each_row_near(seqs, each),
+            Kind::Segments(members) => return each_row_in_members(members, seqs, each),
             Kind::Memtable(memtable, _) => self.rows_in(&memtable.read(), seqs, &mut rows),
         }
         rows.into_iter().for_each(|row| each(row.expect("every posting has a row")));

@@ -103,7 +103,7 @@ impl<'a> Postings<'a> {
 
     #[inline]
     pub(super) fn values(&self, numbers: Numbers<'a>) -> Option<ListValues<'a>> {
-        ListValues::new(self.payload()?, numbers.in_segment()?.layout)
+        ListValues::new(self.payload()?, numbers.layout()?)
     }
 
     /// The term's number, if the part is a memtable.

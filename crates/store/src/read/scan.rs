@@ -13,7 +13,7 @@ impl Snapshot {
 
     /// Those among some seqs. It looks at no dead rows beyond them.
     pub fn rows_in(&self, Range { start, end }: Range<Seq>) -> impl Iterator<Item = Row<'_>> {
-        self.parts().flat_map(move |part| {
+        self.row_parts().flat_map(move |part| {
             let seqs = std::iter::successors(part.next_seq(start), move |seq| part.next_seq(seq + 1));
             seqs.take_while(move |&seq| seq < end).filter_map(move |seq| Row::find(part, seq))
         })
@@ -28,6 +28,7 @@ impl Part<'_> {
         let offset = from - seqs.start;
         let next = match self.kind {
             Kind::Segment(segment, _) => segment.rows.next_offset(offset),
+            Kind::Segments(_) => unreachable!("its segments are scanned one by one"),
             Kind::Memtable(memtable, _) => {
                 let ranks = &memtable.read().ranks;
                 next_offset(ranks.words.len(), |place| ranks.word(place), offset as u32).map(Seq::from)

@@ -4,8 +4,7 @@ use super::part::Kind;
 use super::{Part, Postings, Snapshot};
 use crate::Key;
 use crate::Letters;
-use epochal_segment::DictionaryCursor;
-use epochal_segment::Run;
+use epochal_segment::{Run, RunCursor};
 use std::sync::Arc;
 
 /// A place among some terms. It only moves forwards.
@@ -13,7 +12,7 @@ pub struct TermCursor<'a>(Of<'a>);
 
 enum Of<'a> {
     /// `None` at the end.
-    Dictionary(Option<DictionaryCursor<'a>>),
+    Dictionary(Option<RunCursor<'a>>),
     Run(Arc<Run>, usize),
     /// It comes only to words that may have the letters. With those comes the length of the field's prefix.
     Sketches(Arc<Run>, usize, Letters, usize),
@@ -39,12 +38,13 @@ impl Snapshot {
                 }
             })
         };
-        match part.kind {
-            Kind::Segment(segment, _) => match letters.and_then(|_| segment.terms_in_memory(prefix, &self.allowance)) {
-                Some(run) => vec![cursor(run)],
-                None => vec![TermCursor(Of::Dictionary(segment.terms_from(start)))],
+        match (part.kind, part.run) {
+            (Kind::Memtable(memtable, _), _) => memtable.sorted_terms(prefix).into_iter().map(cursor).collect(),
+            (_, None) => Vec::new(),
+            (_, Some(run)) => match letters.and_then(|_| run.terms_in_memory(prefix, &self.allowance)) {
+                Some(terms) => vec![cursor(terms)],
+                None => vec![TermCursor(Of::Dictionary(run.terms_from(start)))],
             },
-            Kind::Memtable(memtable, _) => memtable.sorted_terms(prefix).into_iter().map(cursor).collect(),
         }
     }
 }
@@ -54,7 +54,7 @@ impl<'a> TermCursor<'a> {
     #[inline]
     pub fn term(&self) -> Option<&[u8]> {
         match &self.0 {
-            Of::Dictionary(cursor) => cursor.as_ref().map(|cursor| &cursor.term[..]),
+            Of::Dictionary(cursor) => cursor.as_ref().map(|cursor| cursor.term()),
             Of::Run(run, place) | Of::Sketches(run, place, ..) => run.get(*place),
         }
     }
@@ -62,10 +62,8 @@ impl<'a> TermCursor<'a> {
     /// Those of the term, in the part that the cursor is of.
     #[inline]
     pub(super) fn postings(&self, part: Part<'a>) -> Option<Postings<'a>> {
-        match (&self.0, part.kind) {
-            (Of::Dictionary(Some(cursor)), Kind::Segment(segment, _)) => {
-                Postings::of_segment(segment.list_at(cursor.entry)?, part.unborn)
-            }
+        match &self.0 {
+            Of::Dictionary(Some(cursor)) => part.postings_of(cursor.list()?),
             _ => part.postings(Key::new(self.term()?)),
         }
     }

@@ -49,6 +49,6 @@ fn a_flipped_global_ordinal_is_not_served() {
 
 #[test]
 fn a_flipped_head_of_a_page_hides_no_term() {
-    let seek = |snapshot: &Snapshot| _ = snapshot.table.segments[0].segment.terms_from(b"oak");
-    assert_noticed(|snapshot| snapshot.table.segments[0].segment.flip_head(), seek);
+    let seek = |snapshot: &Snapshot| _ = snapshot.table.runs[0].run.terms_from(b"oak");
+    assert_noticed(|snapshot| snapshot.table.runs[0].run.flip_head(), seek);
 }

@@ -3,7 +3,6 @@
 //! A short prefix has thousands of terms, nearly all with a few postings. To open each as a list, and to look each
 //! candidate up in each, takes far longer than to merge them first.
 
-use super::part::Kind;
 use super::{Part, Postings, Snapshot};
 use crate::Letters;
 use crate::{BLOCK, Key};
@@ -95,7 +94,7 @@ impl Union {
     }
 }
 
-/// The unions that some segments have had lately, by the segment's id and the set's name.
+/// The unions that some runs have had lately, by the run's id and the set's name.
 #[derive(Default)]
 pub struct UnionCache(Mutex<Option<Cache<Name, Sealed, ByBytes>>>);
 
@@ -160,7 +159,7 @@ impl Snapshot {
         looks: &mut usize,
     ) -> Option<impl Iterator<Item = (Postings<'a>, Option<&'a Term>)> + use<'a>> {
         let cache = &self.table.term_cache.unions.0;
-        let key = if let Kind::Segment(segment, _) = part.kind { Some((segment.id, set.name.to_vec())) } else { None };
+        let key = part.run.map(|run| (run.id(), set.name.to_vec()));
         let cached = key.as_ref().and_then(|key| cache.lock().as_ref()?.get(key).cloned());
         let union = match cached {
             Some(sealed) => {

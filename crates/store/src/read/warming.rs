@@ -1,6 +1,5 @@
 //! Loads what a scan will begin with in each of several lists, a step at a time for all, so that their cache misses overlap.
 
-use super::part::Kind;
 use super::{Companion, Part, Postings};
 use epochal_model::{ColumnId, Mark};
 use epochal_segment::codec::prefetch_all;
@@ -22,10 +21,7 @@ impl Wanted<'_> {
         let lists = lists.filter(|(part, _)| !part.is_memtable());
         let features =
             || lists.clone().filter(|_| self.repeats || !self.words.is_empty()).filter_map(|it| it.1.features());
-        for (part, _) in lists.clone() {
-            let Kind::Segment(segment, _) = part.kind else { continue };
-            segment.rows.prefetch_layouts();
-        }
+        lists.clone().filter_map(|(part, _)| part.run).for_each(|run| run.header.rows.prefetch_layouts());
         features().for_each(|features| features.file.prefetch(features.start, 2));
         lists.clone().for_each(|(part, postings)| self.load_payload(part, postings));
         features().filter(|it| it.postings > CHUNK).for_each(|features| features.prefetch(last_chunk(&features)));

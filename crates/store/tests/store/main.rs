@@ -10,6 +10,7 @@ mod merging;
 mod model;
 mod packing;
 mod rules;
+mod sweeps;
 mod threads;
 mod tight_disk;
 

@@ -3,8 +3,8 @@
 use super::maintain;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq, Term};
-use epochal_platform::{paging::MemoryUse, sim::World};
-use epochal_store::{ByHand, ChangeWriter, Options, Store};
+use epochal_platform::sim::World;
+use epochal_store::{ByHand, ChangeWriter, Merged, Options, Store};
 use std::{ops::Range, time::Duration};
 
 pub const INDEX: IndexId = IndexId(0);
@@ -34,12 +34,18 @@ fn rows(seqs: Range<Seq>, blob_bytes: usize) -> ChangeWriter {
     changes
 }
 
-fn segments(store: &Store) -> u64 {
-    store.usage().tables[0].segments
+/// Those that a search must ask.
+fn parts(store: &Store) -> usize {
+    store.snapshot(INDEX, store.checkpoint()).unwrap().parts().filter(|part| !part.is_memtable()).count()
+}
+
+/// Does all the merges that are wanted. Tells whether any were.
+pub fn merge_all(jobs: &ByHand) -> bool {
+    std::iter::repeat_with(|| jobs.merge().unwrap()).take_while(|&has_merged| has_merged).count() > 0
 }
 
 #[test]
-fn a_table_has_many_segments_only_while_it_is_loaded_and_not_searched() {
+fn a_table_has_many_parts_only_while_it_is_loaded_and_not_searched() {
     for reads in [0, 100] {
         World::run(1, async move |world| {
             let host = world.machine("a").boot();
@@ -50,9 +56,10 @@ fn a_table_has_many_segments_only_while_it_is_loaded_and_not_searched() {
                 (0..reads).for_each(|_| _ = store.snapshot(INDEX, Epoch(seq + 1)));
                 tokio::time::sleep(Duration::from_millis(900)).await;
             }
-            assert_eq!(segments(&store) == 8, reads == 0, "{} segments", segments(&store));
+            let segments = store.usage().tables[0].segments;
+            assert_eq!(segments == 8, reads == 0, "{segments} segments");
             tokio::time::sleep(Duration::from_secs(10)).await;
-            assert!(segments(&store) <= 5);
+            assert!(parts(&store) <= 6);
         });
     }
 }
@@ -75,7 +82,7 @@ fn a_merge_that_is_starved_at_any_point_begins_again_and_leaves_nothing_behind()
             let _task = maintain(&host, &store);
             tokio::time::sleep(Duration::from_secs(10)).await;
             let files = host.dir().list().unwrap().len();
-            (!machine.will_starve(), (segments(&store), store.usage().tables[0].bytes, files))
+            (!machine.will_starve(), (parts(&store), store.usage().tables[0].bytes, files))
         })
     };
     let (_, usual) = outcome_with(u32::MAX);
@@ -117,7 +124,7 @@ fn on_a_tight_disk_no_segment_is_merged_that_a_pin_or_a_copy_would_keep() {
             let jobs = ByHand::new(store.clone(), 0);
             let mut firsts = (0..).step_by(500);
             let mut crowd = || {
-                while store.usage().tables.is_empty() || segments(&store) < 6 {
+                while parts(&store) < 7 {
                     let first = firsts.next().unwrap();
                     apply(&store, 1, false, rows(first..first + 500, 99));
                     assert!(jobs.flush().unwrap());
@@ -125,7 +132,7 @@ fn on_a_tight_disk_no_segment_is_merged_that_a_pin_or_a_copy_would_keep() {
             };
             crowd();
             machine.set_disk_room(Some((room_for_a_byte * store.export().space().current_bytes as f64) as u64));
-            assert!(jobs.merge().unwrap());
+            assert!(merge_all(&jobs));
             // The sources are freed a little later.
             tokio::time::sleep(Duration::from_secs(1)).await;
             crowd();
@@ -150,12 +157,12 @@ fn lists_leave_values_to_the_rows_once_the_disk_is_filling() {
             let host = machine.boot();
             let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
             let jobs = ByHand::new(store.clone(), 0);
-            for first in (0..30_000).step_by(5000) {
+            for first in (0..35_000).step_by(5000) {
                 apply(&store, 1, false, rows(first..first + 5000, 0));
                 assert!(jobs.flush().unwrap());
             }
             machine.set_disk_room(Some(room_for_a_byte * store.export().space().current_bytes));
-            assert!(jobs.merge().unwrap());
+            assert!(merge_all(&jobs));
 
             let snapshot = store.snapshot(INDEX, store.checkpoint()).unwrap();
             let mut are_all_covering = true;
@@ -187,39 +194,9 @@ fn on_a_crowded_machine_each_large_segment_is_made_lean_once() {
         }
         let before = store.usage().tables[0].bytes;
         jobs.spare_bytes();
-        assert_eq!([(); 3].map(|()| jobs.merge().unwrap()), [true, true, false]);
-        assert!(store.usage().tables[0].bytes < before && segments(&store) == 3);
+        assert!(merge_all(&jobs));
+        let Merged { listed_versions, copied_versions, .. } = jobs.take_merged();
+        assert!((9000.0..12_000.0).contains(&listed_versions) && copied_versions == 10_000, "{listed_versions}");
+        assert!(store.usage().tables[0].bytes < before && parts(&store) == 3);
     });
-}
-
-#[test]
-fn replicas_that_have_no_memory_for_the_same_merge_take_turns_to_commit_it() {
-    let seconds_until_merged = |used_bytes: u64, place: usize| {
-        World::run(1, async move |world| {
-            world.shrink_limits(10_000);
-            let machine = world.machine("a");
-            let host = machine.boot();
-            let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
-            let jobs = ByHand::new(store.clone(), 0);
-            jobs.assume_memory(MemoryUse { total_bytes: 100 << 20, used_bytes });
-            store.take_turns_as(place, 3);
-            for first in (0..6).map(|number| number * 2000) {
-                apply(&store, 1, false, rows(first..first + 2000, 0));
-                assert!(jobs.flush().unwrap());
-            }
-            machine.set_disk_delay(Duration::from_millis(20));
-            let mut has_warmed = false;
-            let (_task, began) = (maintain(&host, &store), host.now());
-            super::until(|| {
-                has_warmed |= store.is_warming();
-                segments(&store) < 6 && !store.is_warming()
-            })
-            .await;
-            assert_eq!(has_warmed, used_bytes > 96 << 20);
-            (host.now() - began).as_secs()
-        })
-    };
-    // Turns last four seconds, and the log is at its sixth.
-    assert_eq!([0, 1, 2].map(|place| seconds_until_merged(97 << 20, place)), [6, 10, 2]);
-    assert_eq!([0, 1, 2].map(|place| seconds_until_merged(80 << 20, place)), [0; 3]);
 }

@@ -36,6 +36,7 @@ pub struct History {
     scale: (usize, u64),
     has_wide_rows: bool,
     has_blobs: bool,
+    has_facet: bool,
     /// The first of the newest cluster version.
     upgrade: Epoch,
     tables: BTreeMap<IndexId, Table>,
@@ -53,6 +54,7 @@ impl History {
             scale,
             has_wide_rows: false,
             has_blobs: true,
+            has_facet: false,
             upgrade: Epoch([0, 15, 60][seed as usize % 3]),
             tables: Default::default(),
             indexes: vec![IndexId(0), IndexId(1)],
@@ -69,6 +71,11 @@ impl History {
     /// One whose rows are like a group's: without blobs, and with no number of nearly 64 bits.
     pub fn without_blobs(seed: u64) -> History {
         History { has_blobs: false, ..History::new(seed) }
+    }
+
+    /// One in which a keyword column has few enough values for a run's header even where limits have shrunk.
+    pub fn with_a_facet(self) -> History {
+        History { has_facet: true, ..self }
     }
 
     pub fn last(&self) -> EpochHead {
@@ -115,6 +122,9 @@ impl History {
             if !self.has_blobs {
                 row.blob.clear();
                 row.numbers.iter_mut().flatten().for_each(|value| *value = (*value).clamp(-1 << 50, 1 << 50));
+            }
+            if self.has_facet && !bare {
+                row.keywords[0] = [vec![rng.u8(..8) >> rng.u8(..4) ^ (epoch.0 / 16 % 8) as u8]].into();
             }
             writer.row(seq);
             for (term, &frequency) in &row.terms {
@@ -187,8 +197,9 @@ impl History {
         }
         let seqs: Vec<Seq> =
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
-        assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
-        snapshot.parts().for_each(|part| check_part(snapshot, part, &seqs, &alive));
+        assert!(snapshot.row_parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
+        snapshot.parts().chain(snapshot.row_parts()).for_each(|part| check_rows(part, &seqs, &alive));
+        snapshot.parts().for_each(|part| check_terms(snapshot, part, &alive));
         check_global_ordinals(snapshot);
 
         for (term, deltas) in &table.counts {
@@ -199,6 +210,10 @@ impl History {
             assert_eq!(snapshot.count(term), count, "the count of {term:?} at epoch {epoch}");
             let expected = lists.remove(&term[..]).unwrap_or_default();
             assert_eq!(snapshot.find(term).map(|row| row.seq()), expected.last().map(|&(seq, _)| seq));
+            let parts = Vec::from_iter(snapshot.postings(term).map(|(part, _)| part));
+            assert!(parts.iter().map(Part::seqs).is_sorted_by(|a, b| a.end <= b.start));
+            let mut others = snapshot.parts().filter(|other| parts.iter().all(|part| part.id() != other.id()));
+            assert!(others.all(|other| other.postings(Key::new(term)).is_none()));
             let lists = snapshot.postings(term).filter_map(|(part, postings)| Some((part, postings?)));
             let mut found = Vec::new();
             for (part, postings) in lists {
@@ -243,7 +258,7 @@ fn random_row(rng: &mut Rng, seq: Seq, bare: bool) -> Row {
     row
 }
 
-fn check_part(snapshot: &Snapshot, part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
+fn check_rows(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
     let mut found = vec![Some(9)];
     part.rows(seqs, &mut found);
     let expected = seqs.iter().map(|seq| part.seqs().contains(seq) && alive.contains_key(seq));
@@ -267,13 +282,26 @@ fn check_part(snapshot: &Snapshot, part: Part<'_>, seqs: &[Seq], alive: &BTreeMa
                 let keywords = keywords.unwrap();
                 let mut text = Vec::new();
                 keywords.keyword(ordinal as u32, &mut text);
-                assert_eq!((&text, keywords.ordinal(keyword)), (keyword, Some(ordinal as u32)));
+                let all = keywords.ordinals_of([&keyword[..]].into_iter());
+                assert!(text == *keyword && all.contains(&(ordinal as u32)));
+                assert!(!keywords.have_one_ordinal_each() || all == Vec::from_iter(keywords.ordinal(keyword)));
                 assert!((ordinal as usize) < keywords.distinct() && (ordinals.is_sorted() || !keywords.is_sorted()));
             }
         }
-        assert_eq!(keywords.and_then(|keywords| keywords.ordinal(b"2 is absent")), None);
+        assert!(keywords.is_none_or(|keywords| keywords.ordinals_of([&b"2 is absent"[..]].into_iter()).is_empty()));
     }
 
+    let numbers = (0..NUMBER_COLUMNS).filter_map(|column| part.numbers(ColumnId(column)));
+    let ordinals = part.keywords(ColumnId(NUMBER_COLUMNS)).map(|keywords| keywords.ordinals());
+    for (numbers, values) in Numbers::of_several(numbers.chain(ordinals), &rows) {
+        assert!(values.iter().map(Option::as_slice).eq(&gather(Some(numbers), &rows)));
+    }
+}
+
+/// Its cursors must come to every term of its living rows, but for those that other parts answer for.
+fn check_terms(snapshot: &Snapshot, part: Part<'_>, alive: &BTreeMap<Seq, &Row>) {
+    let expected = BTreeSet::from_iter(alive.range(part.seqs()).flat_map(|(_, row)| row.terms.keys()));
+    let mut expected = expected.into_iter().filter(|term| snapshot.postings(term).any(|it| it.0.id() == part.id()));
     let mut all = Vec::new();
     for mut cursor in snapshot.term_cursors(part, b"", b"", None) {
         let mut terms = Vec::new();
@@ -285,7 +313,7 @@ fn check_part(snapshot: &Snapshot, part: Part<'_>, seqs: &[Seq], alive: &BTreeMa
         all.extend(terms);
     }
     all.sort();
-    assert!(expected.iter().flat_map(|row| row.terms.keys()).all(|term| all.binary_search(term).is_ok()));
+    assert!(expected.all(|term| all.binary_search(term).is_ok()));
     for stride in [1, 7, 40] {
         let mut cursors = snapshot.term_cursors(part, b"", b"", None);
         for (place, term) in all.iter().enumerate().step_by(stride) {
@@ -310,6 +338,9 @@ fn gather(numbers: Option<Numbers<'_>>, rows: &[u32]) -> Vec<Vec<i64>> {
     assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.first())));
     numbers.highest(rows, &mut picked);
     assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.last())));
+    let mut arrays = Vec::new();
+    numbers.each_array(rows, |place, array| arrays.push((place, array.split_first().map(|(first, _)| first))));
+    assert!(arrays.into_iter().eq(values.iter().map(|values| values.first().copied()).enumerate()));
     let bounds = numbers.bounds();
     let multi_valued = numbers.is_multi_valued();
     assert!(values.iter().all(|values| covers(bounds, values) && (values.len() < 2 || multi_valued)));
@@ -325,7 +356,9 @@ fn check_global_ordinals(snapshot: &Snapshot) {
     for column in (NUMBER_COLUMNS..NUMBER_COLUMNS + KEYWORD_COLUMNS).map(ColumnId) {
         let Some(global_ordinals) = snapshot.global_ordinals(column) else { continue };
         for (part, keywords) in snapshot.parts().filter_map(|part| Some((part, part.keywords(column)?))) {
-            let ordinal_map = global_ordinals.map_from(part).unwrap();
+            let ordinal_map = global_ordinals.map_from(part);
+            assert_eq!(ordinal_map.is_some(), keywords.have_one_ordinal_each());
+            let Some(ordinal_map) = ordinal_map else { continue };
             for ordinal in 0..keywords.distinct() as u32 {
                 let mut keyword = Vec::new();
                 keywords.keyword(ordinal, &mut keyword);
@@ -355,6 +388,7 @@ fn check_sieve<'a>(
     for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
         assert_eq!(Masks::at(postings.places_in(&range)), masks(&|place| range.contains(&seqs[place])));
     }
+    let has_row = |seq: Seq| !part.may_lack_rows() || alive.contains_key(&seq);
     let highest = sieve.max_frequencies(&all);
     assert!(frequencies.iter().enumerate().all(|(place, &frequency)| frequency <= highest[place / BLOCK]));
 
@@ -387,6 +421,15 @@ fn check_sieve<'a>(
         postings.append_seqs(&backwards, &mut their_seqs);
         assert!(their_seqs.iter().eq(chosen.0.iter().rev()));
 
+        if let Some(keywords) = part.keywords(ColumnId(NUMBER_COLUMNS)) {
+            let mut ordinals = Vec::new();
+            sieve.append_values(keywords.ordinals(), &wanted, &mut ordinals);
+            for (seq, ordinal) in chosen.0.iter().zip(ordinals).filter(|(seq, _)| has_row(**seq)) {
+                let mut keyword = Vec::new();
+                ordinal.inspect(|&ordinal| keywords.keyword(ordinal as u32, &mut keyword));
+                assert_eq!(ordinal.map(|_| &keyword), table.rows[seq].keywords[0].first());
+            }
+        }
         for column in 0..NUMBER_COLUMNS {
             let Some(numbers) = part.numbers(ColumnId(column)) else { continue };
             let values = |place: usize| &table.rows[&seqs[place]].numbers[usize::from(column)];
@@ -401,8 +444,11 @@ fn check_sieve<'a>(
                 let (mut by_mask, mut by_place) = (Vec::new(), Vec::new());
                 sieve.append_values(numbers, &wanted, &mut by_mask);
                 part.append_values(&postings, numbers, &backwards, &mut by_place);
-                let places = (0..seqs.len()).filter(|&place| is_wanted(place));
-                assert_eq!(by_mask, Vec::from_iter(places.map(|place| values(place).first().copied())));
+                let places = Vec::from_iter((0..seqs.len()).filter(|&place| is_wanted(place)));
+                let is_right = |(&place, value): (&usize, &Option<i64>)| {
+                    value.as_ref() == values(place).first() || !has_row(seqs[place])
+                };
+                assert!(by_mask.len() == places.len() && places.iter().zip(&by_mask).all(is_right), "column {column}");
                 assert!(by_place.iter().eq(by_mask.iter().rev()), "column {column}");
             }
             let some = values(seqs.len() / 2).first().copied().unwrap_or(-100);
@@ -413,7 +459,10 @@ fn check_sieve<'a>(
                 };
                 let expected = wanted_if(&passes);
                 let found = sieve.within(numbers, &Interval { values: range.clone(), or_missing }, wanted.clone());
-                let errors = [found.certain() - &expected, expected - &found.possible, found.possible - &wanted];
+                let with_rows = |wrong: Masks| wrong & &masks(&|place| has_row(seqs[place]));
+                let [wrongly_in, wrongly_out] =
+                    [found.certain() - &expected, expected - &found.possible].map(with_rows);
+                let errors = [wrongly_in, wrongly_out, found.possible - &wanted];
                 assert_eq!(errors, [Masks::NONE; 3], "column {column}, {range:?}");
             }
         }

@@ -1,6 +1,6 @@
 //! Lean segments have records that begin at any bit, codes that share their bytes, and coded extremes.
 
-use super::merging::{INDEX, OPTIONS, apply};
+use super::merging::{INDEX, OPTIONS, apply, merge_all};
 use epochal_model::{ColumnId, FieldId, Seq, Term};
 use epochal_platform::sim::World;
 use epochal_store::{ByHand, ChangeWriter, Footprint, Interval, Masks, Sieve, Store};
@@ -85,7 +85,7 @@ fn a_lean_segment_gives_every_value_back_however_its_bits_fall() {
             let jobs = ByHand::new(store.clone(), 0);
             jobs.spare_bytes();
             apply(&store, 1, false, shape.rows());
-            assert!(jobs.flush().unwrap() && jobs.merge().unwrap());
+            assert!(jobs.flush().unwrap() && merge_all(&jobs));
 
             let mut footprint = Footprint::default();
             store.measure(&mut footprint).unwrap();

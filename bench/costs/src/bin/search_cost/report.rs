@@ -44,6 +44,7 @@ pub struct Results {
     pub indexing: Duration,
     stores: u64,
     segments: u64,
+    parts: f64,
     bytes: u64,
     garbage_bytes: u64,
     row_bytes: u64,
@@ -75,6 +76,7 @@ impl Results {
             self.bytes += table.bytes;
             self.garbage_bytes += table.garbage_bytes;
         }
+        self.parts += kept.jobs.shape().parts;
         self.heap_bytes += kept.jobs.shape().heap_bytes;
         self.histories.push(kept.history.clone());
         let export = store.export();
@@ -188,13 +190,14 @@ impl Results {
     fn print_stores(&self, run: &Run) {
         let for_a_listing = |bytes: u64| bytes as f64 * self.scale(run) / run.load.listings as f64;
         println!(
-            "Bytes a listing, all groups: {:.0} = lists {:.0} + rows {:.0}; heap {:.1}; {:.0}% garbage, {:.0} segments",
+            "Bytes a listing, all groups: {:.0} = lists {:.0} + rows {:.0}; heap {:.1}; {:.0}% garbage, {:.0} segments, {:.1} parts for a term",
             for_a_listing(self.bytes),
             for_a_listing(self.bytes - self.row_bytes),
             for_a_listing(self.row_bytes),
             for_a_listing(self.heap_bytes),
             100.0 * self.garbage_bytes as f64 / self.bytes as f64,
             self.segments as f64 / self.stores as f64,
+            self.parts / self.stores as f64,
         );
         let times = |upkeep: Upkeep, writes: u64| {
             let [applying, flushing, merging] = [upkeep.applying, upkeep.flushing, upkeep.merging]
@@ -226,26 +229,27 @@ impl Results {
         if halves.iter().any(|half| half.len() < MIN_FLUSHES) {
             return;
         }
-        let mean = |figure: &dyn Fn(&Shape, &Merged) -> u64| {
+        let mean = |figure: &dyn Fn(&Shape, &Merged) -> f64| {
             let of_store = |half: &&[(Shape, Merged)]| {
-                half.iter().map(|(shape, merged)| figure(shape, merged)).sum::<u64>() as f64 / half.len() as f64
+                half.iter().map(|(shape, merged)| figure(shape, merged)).sum::<f64>() / half.len() as f64
             };
             halves.iter().map(of_store).sum::<f64>() / halves.len() as f64
         };
         let peaks = halves.iter().flat_map(|half| half.iter().map(|it| it.0.file_bytes.max(it.1.peak_bytes)).max());
-        let (bytes, peak) = (mean(&|it, _| it.file_bytes), peaks.sum::<u64>() as f64 / halves.len() as f64);
+        let (bytes, peak) = (mean(&|it, _| it.file_bytes as f64), peaks.sum::<u64>() as f64 / halves.len() as f64);
         let edits_a_flush = edits as f64 * self.stores as f64 / self.editing.flushes as f64;
         println!(
-            "In their second half: versions merged for an edit {:.2} in lists and {:.2} in rows, bytes {:.0}; {:.1} parts for a term",
+            "In their second half: versions merged for an edit {:.2} in lists and {:.2} in rows, bytes {:.0}; {:.1} parts for a term, {:.1} segments",
             mean(&|_, it| it.listed_versions) / edits_a_flush,
-            mean(&|_, it| it.copied_versions) / edits_a_flush,
-            mean(&|_, it| it.written_bytes) / edits_a_flush * f64::from(run.options.groups),
+            mean(&|_, it| it.copied_versions as f64) / edits_a_flush,
+            mean(&|_, it| it.written_bytes as f64) / edits_a_flush * f64::from(run.options.groups),
             mean(&|it, _| it.parts),
+            mean(&|it, _| it.segments as f64),
         );
         println!(
             "A group had {:.1} MB with {:.1}% garbage, and at its peak {:.1}% more",
             bytes / 1e6,
-            100.0 * mean(&|it, _| it.garbage_bytes) / bytes,
+            100.0 * mean(&|it, _| it.garbage_bytes as f64) / bytes,
             100.0 * (peak / bytes - 1.0),
         );
     }

@@ -103,6 +103,17 @@ impl Kept {
         }
     }
 
+    /// Does all the merges that are due.
+    pub fn merge(&mut self) -> Result<()> {
+        self.note_memory();
+        while self.jobs.merge()? {
+            self.upkeep.merges += 1;
+            self.note_memory();
+        }
+        self.history.push((self.jobs.shape(), self.jobs.take_merged()));
+        Ok(())
+    }
+
     /// Applies an epoch, and then does all the jobs that are due. So each run has the same segments at the same epochs.
     pub fn apply(&mut self, feeds: &[Feeds], pace: Pace) -> Result<()> {
         let store = self.jobs.store();
@@ -127,12 +138,7 @@ impl Kept {
         let flushed = cpu_time();
         self.upkeep.flushing += flushed - applied;
         if self.merges && self.upkeep.flushes > flushes {
-            self.note_memory();
-            while self.jobs.merge()? {
-                self.upkeep.merges += 1;
-                self.note_memory();
-            }
-            self.history.push((self.jobs.shape(), self.jobs.take_merged()));
+            self.merge()?;
         }
         self.upkeep.merging += cpu_time() - flushed;
         Ok(())

@@ -90,6 +90,12 @@ impl Run<'_> {
         // The stand-in's merges would only hold a short run up.
         let merged = if options.edits > options.listings / 20 { stores.len() } else { held.len() };
         stores[..merged].iter_mut().for_each(|store| store.merges = true);
+        // The load has left segments that each have their own lists, as an earlier version would.
+        for store in &mut stores[..held.len()] {
+            store.apply(&[], Pace::FLUSHING)?;
+            store.merge()?;
+            (store.upkeep, store.history) = Default::default();
+        }
         progress("opened the stores");
         self.serve(&mut stores, &feeder, nearby, results)?;
         progress("searched");

@@ -230,7 +230,7 @@ impl<'a> Aggregator<'a> {
     }
 
     fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
-        if self.current.as_ref().is_some_and(|current| current.part.seqs() != part.seqs()) {
+        if self.current.as_ref().is_some_and(|current| current.part.id() != part.id()) {
             self.leave_part();
         }
         self.current.get_or_insert(Ordinals { part, keywords, counts: Vec::new(), codes: Vec::new() })

@@ -318,7 +318,7 @@ impl<'a> TreeCounter<'a> {
         let Rule::Values(_, chosen) = rule else { return Ok(read) };
         match keywords {
             Some(keywords) => {
-                let keys = self.keys.entry((node, matches.part.seqs().start)).or_default();
+                let keys = self.keys.entry((node, matches.part.id().into())).or_default();
                 let table = &mut self.tally.tables[node];
                 for value in &mut read.values {
                     *value = keys.get(keywords, *value, |keyword| key_of_keyword(keyword, chosen, table));

@@ -4,27 +4,30 @@
 //! | --- | --- |
 //! | `manifest` | a [`Manifest`]: the last checkpoint, and the pins that it has reached |
 //! | `pin-E` | a [`PinnedRecord`], for the pins of the generation that ended with epoch E |
-//! | `N.rows`, `N.terms` | segment N, which the checkpoint and any number of pinned snapshots may share |
+//! | `N.rows` | segment N, which the checkpoint and any number of pinned snapshots may share |
+//! | `N.terms` | a slab of lists: segment N's own, or one of a run's |
+//! | `N.header` | what the slabs of a run of several segments have in common |
 //! | `N.rewinds` | segment N's counts at those pins |
 //!
 //! The first two are written by `Dir::save`, with its version and checksum. Replacing the manifest is the only step
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
 //! A pin's record is replaced only to take out tables that nobody reads any more, so it suits the old manifest as well.
 
-use crate::RowId;
-use crate::pinned::{PinnedSnapshot, Young};
+mod opener;
+
+use crate::pinned::PinnedSnapshot;
+use crate::runs::{self, Listing};
 use bytes::Bytes;
-use epochal_compat::Since;
 use epochal_model::{Epoch, Era, IndexId, LogTime, Seq};
-use epochal_platform::{Dir, is_damage};
+use epochal_platform::Dir;
 use epochal_segment::codec::damaged;
-use epochal_segment::damage::Damage;
 use epochal_segment::delete_epochs::Hold;
 use epochal_segment::deletes::RowSet;
-use epochal_segment::{Rewinds, Segment, Soundness};
+use epochal_segment::{Segment, SortedRun, Soundness};
+use opener::{Opener, PinnedRecord, Record};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc};
 
 const MANIFEST: &str = "manifest";
@@ -38,7 +41,19 @@ pub struct Checkpoint {
     pub tables: BTreeMap<IndexId, Vec<Settled>>,
 }
 
-/// A segment, with the rows that were dead at a checkpoint.
+impl Checkpoint {
+    /// Those of all tables, sweeps included.
+    pub fn runs(&self) -> impl Iterator<Item = &SortedRun> {
+        self.tables.values().flat_map(|table| runs::all_runs(table)).map(|(run, ..)| &**run)
+    }
+
+    /// The names and contents of the files of its segments and runs.
+    pub fn files(&self) -> impl Iterator<Item = (String, Bytes)> {
+        self.tables.values().flatten().map(|it| it.segment.file()).chain(self.runs().flat_map(SortedRun::files))
+    }
+}
+
+/// A segment, with the rows that were dead at a checkpoint, and where its lists were.
 #[derive(Clone)]
 pub struct Settled {
     pub segment: Arc<Segment>,
@@ -47,16 +62,20 @@ pub struct Settled {
     pub dead_share: f64,
     /// If a merge of it was given up for want of room, how many times its estimate that had come to.
     pub overrun: Arc<Mutex<Option<f64>>>,
+    pub lists: Listing,
+    /// The run that has taken over the first of those, while it is being written.
+    pub sweep: Option<Listing>,
     pub _hold: Hold,
 }
 
 impl Settled {
     /// A segment at its first checkpoint, or at one that has been read from the disk.
-    pub fn new(segment: Arc<Segment>, dead: Arc<RowSet>, epoch: Epoch) -> Settled {
+    pub fn new(segment: Arc<Segment>, run: Arc<SortedRun>, dead: Arc<RowSet>, epoch: Epoch) -> Settled {
         dead.seal();
         segment.settle(&dead, &RowSet::default(), epoch);
         let (dead_share, overrun) = (segment.share_of(&dead), Arc::default());
-        Settled { _hold: segment.deletes.epochs.hold(epoch), segment, dead, dead_share, overrun }
+        let (lists, _hold) = (Listing::new(run, &segment), segment.deletes.epochs.hold(epoch));
+        Settled { segment, dead, dead_share, overrun, lists, sweep: None, _hold }
     }
 
     /// Moves on to a later checkpoint.
@@ -80,39 +99,6 @@ struct Manifest {
     checkpoint: Record,
     pins: BTreeSet<Epoch>,
     pinned_snapshots: Vec<Epoch>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Record {
-    epoch: Epoch,
-    time: LogTime,
-    tables: BTreeMap<IndexId, Vec<(SegmentName, Arc<RowSet>)>>,
-    era: Since<10, Era>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct SegmentName {
-    id: u64,
-    /// These tell the right files from others that are just as intact.
-    checksums: [u64; 2],
-}
-
-#[derive(Serialize, Deserialize)]
-struct PinnedRecord {
-    epoch: Epoch,
-    pins: Vec<Epoch>,
-    base: Record,
-    young: BTreeMap<IndexId, Vec<YoungRecord>>,
-    /// For each of [`PinnedSnapshot::segments`], the generation's deletes up to its last pin. Each is the row's distance from
-    /// the one before, and the place of the first pin that does not see it.
-    deletes: Vec<Vec<(u32, u32)>>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct YoungRecord {
-    segment: SegmentName,
-    born: Vec<RowId>,
-    rewinds_checksum: u64,
 }
 
 /// A copy of a store at its last checkpoint, pins included. Its bytes stay readable for as long as it is held.
@@ -167,11 +153,10 @@ impl Export {
         before: &Export,
     ) -> io::Result<Export> {
         let bytes = |files: &BTreeMap<String, Bytes>| files.values().map(|bytes| bytes.len() as u64).sum::<u64>();
-        let mut files: BTreeMap<_, _> =
-            checkpoint.tables.values().flatten().flat_map(|it| it.segment.files()).collect();
+        let mut files: BTreeMap<_, _> = checkpoint.files().collect();
         let current_bytes = bytes(&files);
         for pinned in pinned_snapshots.values() {
-            files.extend(pinned.segments().flat_map(|(segment, _)| segment.files()).chain(pinned.rewinds_files()));
+            files.extend(pinned.files());
             let name = pinned_name(pinned.epoch);
             let record = before.file(&name).map_or_else(|| dir.map(&name), Ok)?;
             files.insert(name, record);
@@ -230,7 +215,7 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
     dir.sync()?;
     let mut loaded = Loaded::default();
     if let Some(manifest) = dir.load::<Manifest>(MANIFEST)? {
-        let mut opener = Opener { dir, opened: BTreeMap::new() };
+        let mut opener = Opener::new(dir);
         loaded.checkpoint = opener.checkpoint(manifest.checkpoint)?;
         loaded.pins = manifest.pins;
         for epoch in manifest.pinned_snapshots {
@@ -240,7 +225,10 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
             loaded.pinned_snapshots.insert(epoch, opener.pinned_snapshot(record)?);
         }
         loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pinned_snapshots, &Export::default())?;
-        loaded.next_segment = opener.opened.last_key_value().map_or(0, |(id, _)| id + 1);
+        loaded.next_segment = opener.next_id();
+        opener.headers().for_each(|header| header.live_postings.log_after(loaded.checkpoint.epoch));
+        let runs = loaded.checkpoint.tables.values().flat_map(|table| runs::all_runs(table));
+        runs.for_each(|(run, _, segments)| runs::weigh(run, segments));
     }
     loaded.export.remove_others(dir, dir.list()?.iter())?;
     Ok(loaded)
@@ -269,149 +257,12 @@ pub struct Flaws {
 /// Opens those of the checkpoint's segments that are sound enough, if there is a manifest. It changes nothing.
 pub fn salvage(dir: &Dir, soundness: Soundness) -> io::Result<Option<(Checkpoint, Flaws)>> {
     let Some(manifest) = dir.load::<Manifest>(MANIFEST)? else { return Ok(None) };
-    let Record { epoch, time, tables, era: Since(era) } = manifest.checkpoint;
-    let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
-    let mut flaws = Flaws::default();
-    for (index, records) in tables {
-        let table = checkpoint.tables.entry(index).or_default();
-        for (name, dead) in records {
-            let settle = |open: &dyn Fn() -> io::Result<Arc<Segment>>| {
-                Damage::catch(|| io::Result::Ok(Settled::new(open()?, dead.clone(), epoch)))?
-            };
-            let opened = settle(&|| name.open(dir, Soundness::Whole)).or_else(|error| {
-                flaws.cause.get_or_insert_with(|| error.to_string());
-                if soundness == Soundness::Whole {
-                    return Err(error);
-                }
-                settle(&|| name.open(dir, soundness)).or_else(|_| settle(&|| name.open_rows_alone(dir)))
-            });
-            match opened {
-                Ok(settled) => table.push(settled),
-                Err(error) if is_damage(&error) => {
-                    flaws.gaps.push((index, table.last().map_or(0, |last| last.segment.rows.seqs().end)));
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
+    let mut opener = Opener::new(dir);
+    let (checkpoint, flaws) = opener.salvage(manifest.checkpoint, soundness)?;
+    checkpoint.runs().for_each(|run| run.header.live_postings.log_after(checkpoint.epoch));
     Ok(Some((checkpoint, flaws)))
 }
 
 fn pinned_name(epoch: Epoch) -> String {
     format!("pin-{epoch}")
-}
-
-impl SegmentName {
-    fn of(segment: &Segment) -> SegmentName {
-        SegmentName { id: segment.id, checksums: segment.checksums() }
-    }
-
-    /// This comes first, because a file's footer is believed, and opening the segment already follows it.
-    fn check(&self, dir: &Dir) -> io::Result<()> {
-        self.check_files(dir, &self.checksums)
-    }
-
-    fn check_files(&self, dir: &Dir, checksums: &[u64]) -> io::Result<()> {
-        let is_right = Segment::is_saved_with(dir, self.id, checksums)?;
-        if is_right { Ok(()) } else { Err(damaged(format!("segment {} is not the one that was saved", self.id))) }
-    }
-
-    fn open(&self, dir: &Dir, soundness: Soundness) -> io::Result<Arc<Segment>> {
-        self.check(dir)?;
-        Segment::open(dir, self.id, soundness).map(Arc::new)
-    }
-
-    fn open_rows_alone(&self, dir: &Dir) -> io::Result<Arc<Segment>> {
-        self.check_files(dir, &self.checksums[..1])?;
-        Segment::open_rows_alone(dir, self.id).map(Arc::new)
-    }
-}
-
-impl Record {
-    fn of(checkpoint: &Checkpoint) -> Record {
-        let record = |Settled { segment, dead, .. }: &Settled| (SegmentName::of(segment), dead.clone());
-        let tables = checkpoint.tables.iter().map(|(&index, segments)| (index, segments.iter().map(record).collect()));
-        Record { epoch: checkpoint.epoch, time: checkpoint.time, tables: tables.collect(), era: Since(checkpoint.era) }
-    }
-}
-
-impl PinnedRecord {
-    fn of(pinned: &PinnedSnapshot) -> PinnedRecord {
-        let record = |young: &Arc<Young>| YoungRecord {
-            segment: SegmentName::of(&young.segment),
-            born: young.born.clone(),
-            rewinds_checksum: young.rewinds.checksum(),
-        };
-        let deletes = pinned.segments().map(|(segment, settled)| {
-            let mut deletes = Vec::new();
-            let mut last = 0;
-            for row in segment.deletes.unsettled(settled.unwrap_or(&RowSet::default())) {
-                let pin = pinned.pins.partition_point(|&pin| !segment.deletes.is_dead(row, pin));
-                if pin < pinned.pins.len() {
-                    deletes.push((row - std::mem::replace(&mut last, row), pin as u32));
-                }
-            }
-            deletes
-        });
-        PinnedRecord {
-            epoch: pinned.epoch,
-            pins: pinned.pins.clone(),
-            base: Record::of(&pinned.base),
-            young: pinned.young.iter().map(|(&index, young)| (index, young.iter().map(record).collect())).collect(),
-            deletes: deletes.collect(),
-        }
-    }
-}
-
-/// Opens each segment once, however many records name it.
-struct Opener<'a> {
-    dir: &'a Dir,
-    opened: BTreeMap<u64, Arc<Segment>>,
-}
-
-impl Opener<'_> {
-    fn segment(&mut self, name: SegmentName) -> io::Result<Arc<Segment>> {
-        match self.opened.entry(name.id) {
-            Entry::Occupied(entry) => name.check(self.dir).map(|()| entry.get().clone()),
-            Entry::Vacant(entry) => Ok(entry.insert(name.open(self.dir, Soundness::Whole)?).clone()),
-        }
-    }
-
-    fn checkpoint(&mut self, Record { epoch, time, tables, era: Since(era) }: Record) -> io::Result<Arc<Checkpoint>> {
-        let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
-        for (index, records) in tables {
-            let table = checkpoint.tables.entry(index).or_default();
-            for (name, dead) in records {
-                table.push(Settled::new(self.segment(name)?, dead, epoch));
-            }
-        }
-        Ok(Arc::new(checkpoint))
-    }
-
-    fn pinned_snapshot(
-        &mut self,
-        PinnedRecord { epoch, pins, base, young, deletes }: PinnedRecord,
-    ) -> io::Result<Arc<PinnedSnapshot>> {
-        let mut pinned = PinnedSnapshot { epoch, pins, base: self.checkpoint(base)?, young: BTreeMap::new() };
-        for (index, records) in young {
-            for YoungRecord { segment, born, rewinds_checksum } in records {
-                let segment = self.segment(segment)?;
-                let rewinds = Rewinds::open(self.dir, segment.id)?;
-                if rewinds.checksum() != rewinds_checksum {
-                    return Err(damaged(format!("segment {}'s rewinds are not those that were saved", segment.id)));
-                }
-                // This keeps the pins from its live docs, which take no row for unborn.
-                segment.settle(&RowSet::default(), &RowSet::default(), epoch);
-                pinned.young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pinned.pins)));
-            }
-        }
-        for ((segment, _), deletes) in pinned.segments().zip(deletes) {
-            let mut row = 0;
-            for (distance, pin) in deletes {
-                row += distance;
-                segment.inherit_delete(row, pinned.pins[pin as usize]);
-            }
-        }
-        Ok(Arc::new(pinned))
-    }
 }
