@@ -3,6 +3,8 @@
 > **In short.** A merge that has no room in memory writes its lists past the page cache. Replicas then take turns to read them in, while searches go to the other two.
 > We also found that a node with a large heap mapped its segments in small pages, which doubles the time of a cache miss.
 
+**Since then,** [no merge is large](runs-and-slabs.md), so cold merges and warming have been deleted.
+
 **The problem.** [At 400 million listings](../scale/the-peak-for-half-an-hour.md#what-limits-it), major faults fell to under a third while a pin held the large merges back, and searches failed most when it closed.
 A merge writes 1.3 GB for half a minute, and the kernel makes room for that by evicting what searches read.
 

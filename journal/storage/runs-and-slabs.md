@@ -1,7 +1,7 @@
 # Runs and slabs: merging a large table a range of terms at a time
 
 > **In short.** A large merge writes only lists, commits them a *slab* at a time, and leaves the rows where they are. It then needs next to no room, so that room can hold garbage, and one *run* can have the lists of nearly
-> the whole table. This is the design. It has not been built yet.
+> the whole table. An edit is merged about 4 times and not 7 to 12. It has not yet run at the true size.
 
 **The problem.** At 400 million listings a group merges 11.7 versions for each edit. A large merge keeps its sources until it ends, so 12% of the memory must stay free, and only 3% is left for garbage. For the same reason no segment
 may be large, and a search pays about 10 µs for each of 20. Also, ranks and live docs take 5.4 bits for every seq, alive or not, so a group grows by 2 GB in twelve hours of the peak.
@@ -12,6 +12,17 @@ may be large, and a search pays about 10 µs for each of 20. Also, ranks and liv
 Twelve hours make 7.5 seqs for a listing. On a cluster the gaps are made by updates of documents that do not exist, which take a seq and leave nothing. They come at the end of each slice, so the rows lie in clumps of some dozens.
 
 `--memory` gives each group a share of memory like a full node's. Without it a table of 40 million listings may have 27% of garbage and merges of half its size, which says nothing of the true size.
+
+With `search_cost --listings 10000000 --tight --memory 0.58 --edit-rate 1500 --edits 50000 --seqs N`, the earlier layout took:
+
+| Age | Files, in bytes a listing | Heap | Both, over fresh |
+| --- | --: | --: | --: |
+| Fresh | 620 | 12.7 | |
+| 7.5 seqs for a listing | 645 | 47.3 | 9.4% |
+| 75 | 647 | 40.5 | 8.7% |
+
+The instrument was wrong three times. The census of words counts seqs, so an aged first range gave too many words their features. Garbage reached 23% because the limit looked at the machine's memory, not at the one given.
+And the oldest stretch became one segment, far larger than a full node could have merged.
 
 ## The options
 
@@ -46,3 +57,35 @@ A fluid model of the peak's edits at 400 million listings chose the policy.
 | 6 | All | 10% | 5.0, 5.2 | 15.5 | 3.4% | 6.6 |
 
 So a sweep should have no limit on its size.
+
+Ranks now have one count for each line of the file, which makes 1.14 bits for a seq. Cold merges, warming and the reserve for two large merges are gone.
+
+**Converting.** A segment of an earlier format is a run of one slab. Once the cluster is at version 10 it is swept like any other, and its rows get the new ranks when they are next merged.
+
+## What it does
+
+These are single runs on a crowded machine, so they give counts and no times. The figures are of the second half of `search_cost --listings 10000000 --edits 10000000 --edit-rate 1500 --tight --memory 0.65`.
+
+| | Versions merged: lists, rows | Bytes written for an edit | Parts for a term | Garbage | Mean MB | Peak over that |
+| --- | --- | --: | --: | --: | --: | --: |
+| Earlier layout | 6.9, 6.9 | 4,032 | 18.2 | 7% | 470 | 9.6% |
+| Earlier layout, with all the room that it wants | 3.0, 3.0 | | 20 | 23% | 558 | 12.1% |
+| Runs and slabs | 3.9, 4.1 | 2,279 | 7.2 | 15% | 488 | 6.3% |
+
+All of some 2,090 searches had the same answers in both layouts. The earlier one merges less only with a peak that is a fifth higher. At this size a job of 16 MB is 3% of the group, which explains much of the new peak.
+
+`cargo test -p epochal-store --lib steady -- --nocapture` runs the real policy over a fluid table of 400 million listings, beginning from the earlier layout:
+
+| Of the peak | Versions merged: lists, rows | Peak over the mean | Parts for a term |
+| --- | --- | --: | --: |
+| The first half hour, while it converts | 9.3, 4.1 | 6.6% | |
+| Hours 3 to 12 | 4.6, 3.8 | 2.4% | 7.9 |
+| The next 36 | 4.5, 4.0 | 3.6% | 9.0 |
+
+**A wrong guess:** that every sweep can wait for garbage. A source with one large file of lists stays whole until the sweep ends, so its lists were kept twice, and the group grew by a fifth. Such a sweep is now hurried.
+
+## What is left
+
+1. **Run it at the true size,** and count major faults on a node whose memory is 1.3 times its group. Warming was deleted on the strength of the model.
+2. **Merging's CPU has hardly fallen,** from 40 to 38 µs an edit in those runs. So a version costs a sweep more than it cost a merge. Profile that first. Rows are still decoded and encoded, and not copied.
+3. Bounds are still written for every list, the thresholds for lists' features still count seqs, and sparse ranks still take a whole offset for each row.
