@@ -149,6 +149,16 @@ fn a_switch_ends_though_small_edits_leave_no_room_for_its_large_documents() {
 }
 
 #[test]
+fn a_switch_of_large_documents_ends_though_another_index_takes_the_room() {
+    switch_beside_a_flood("other", 30, 100_000, false);
+}
+
+#[test]
+fn a_switch_of_large_documents_ends_though_edits_take_all_of_the_rate_even_when_slowed() {
+    switch_beside_a_flood("shop", 100, 100_000, false);
+}
+
+#[test]
 fn a_switch_does_not_slow_its_source_if_another_index_takes_the_room() {
     switch_beside_a_flood("other", 30, HUGE_PHOTO_BYTES, true);
 }
