@@ -34,7 +34,7 @@ const BYTES: usize = 1 << 20;
 const MAX_UNDER_WAY: usize = 32;
 /// So many more may be under way for each that has been applied. A slow cluster is then not sent more than it has time for.
 const OPENING: usize = 4;
-/// None is sent with less time left than so many times what the last took, as it would be left with an unknown outcome.
+/// None is sent with less time left than so many times what it is likely to take, as it would be left with an unknown outcome.
 const MARGIN: u32 = 3;
 const LOOKUPS_AT_ONCE: usize = 256;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -64,6 +64,31 @@ struct Bulk<'a> {
     written_to: Mutex<BTreeSet<&'a str>>,
     timeout: Duration,
     ends: Instant,
+}
+
+/// What the instalments of a bulk have taken. An instalment's *place* is one more than those under way when it is sent.
+struct Times {
+    quickest: Duration,
+    /// What the last took for each place.
+    by_place: Duration,
+}
+
+impl Times {
+    fn observe(&mut self, took: Duration, place: u32) {
+        *self = Times { quickest: self.quickest.min(took), by_place: took / place };
+    }
+
+    /// How much of the timeout must be left for one more to be sent.
+    fn needed(&self, place: u32, timeout: Duration, is_keyed: bool) -> Duration {
+        let needed = MARGIN * self.quickest.max(place * self.by_place);
+        match (is_keyed, place) {
+            // A retry finds out what became of it, so there is little to lose.
+            (true, _) => needed.min(timeout / 4),
+            // The last may have met an outage that is over.
+            (false, 1) => needed.min(timeout / 2),
+            (false, _) => needed,
+        }
+    }
 }
 
 /// What came of the instalments that have ended, by their numbers.
@@ -198,7 +223,9 @@ impl Bulk<'_> {
     }
 
     /// Stops once one has failed, or time is short. `took` is what the first did.
-    async fn send_the_rest(&self, keys: Vec<Option<Keyed>>, mut took: Duration, results: &mut Results) {
+    async fn send_the_rest(&self, keys: Vec<Option<Keyed>>, took: Duration, results: &mut Results) {
+        let mut times = Times { quickest: took, by_place: took };
+        let is_keyed = keys.iter().any(Option::is_some);
         let window = Quota::Window.of(self.gateway.memory());
         // The results of earlier copies come first, and tell which indexes there have been.
         let is_new = |keyed: &Option<Keyed>| keyed.as_ref().is_none_or(|it| it.applied.is_none());
@@ -210,7 +237,8 @@ impl Bulk<'_> {
         let mut awaited: Option<(usize, Arc<Notify>)> = None;
         loop {
             let has_room = bytes < window && under_way.len() < MAX_UNDER_WAY.min(OPENING * applied);
-            let has_time = self.left() > (MARGIN * took).min(self.timeout / 4);
+            let place = 1 + under_way.len() as u32;
+            let has_time = self.left() > times.needed(place, self.timeout, is_keyed);
             let may_send = awaited.is_none() && has_room && has_time && !has_failed;
             if let Some((number, keyed)) =
                 unsent.next_if(|(_, keyed)| may_send && (applied >= recalled || !is_new(keyed)))
@@ -219,15 +247,18 @@ impl Bulk<'_> {
                 awaited = is_new(&keyed).then(|| (number, aimed.clone()));
                 bytes += self.instalments[number].bytes;
                 let began = Instant::now();
-                under_way.push(async move { (number, self.send(number, keyed, &aimed, true).await, began.elapsed()) });
+                under_way.push(async move {
+                    (number, place, self.send(number, keyed, &aimed, true).await, began.elapsed())
+                });
                 continue;
             }
             let aimed = awaited.as_ref().map(|(_, aimed)| aimed.clone());
             tokio::select! {
                 biased;
-                Some((number, result, time)) = under_way.next() => {
+                Some((number, place, result, time)) = under_way.next() => {
                     awaited.take_if(|(last, _)| *last == number);
-                    (bytes, applied, took) = (bytes - self.instalments[number].bytes, applied + 1, time);
+                    (bytes, applied) = (bytes - self.instalments[number].bytes, applied + 1);
+                    times.observe(time, place);
                     has_failed |= result.is_err();
                     results[number] = Some(result);
                 }
