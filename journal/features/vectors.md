@@ -46,6 +46,18 @@ So the gateway goes on while a bound, which is the estimate and two standard err
 
 A filter that leaves at most 1,024 vectors has them all compared. That is decided by counting them, and never by an estimate of a list's length, since gateways differ in those and must not differ in their answers.
 
+## Hybrid search
+
+The fused hits become a query for just those versions, and one more search takes the page from them. Sorting them at the gateway would spare that round trip, but `collapse`, `search_after`
+and further sort keys would each need a second implementation.
+
+| Where pipelines are kept | Why |
+| --- | --- |
+| A list of their own in the catalog | It would repeat what stored scripts have: a history for pins, the continuous backup, restores, salvage, and a limit on their size |
+| Among the stored scripts, under ids with a `#`, which no script can have | Chosen. It needs no new format |
+
+The formulas were read in the source of OpenSearch's `neural-search`. That plugin could not be run, so no test compares with it.
+
 ## What the codebook will need
 
 It needs no other layout. A filing already names its cell in 32 bits, and has a code of any length. The first cell stays, for what has not been filed elsewhere. A reissue that carries another cell and code refiles a
@@ -62,4 +74,23 @@ WANDS's 42,994 real titles and 480 queries were embedded by `all-MiniLM-L6-v2`, 
 | A tenth | 0.998 | 0.9 |
 | A hundredth | 1 | 1 |
 
-In a build for tests, three turns of 100,000 changes of price took 19.0, 18.9 and 24.5 µs of CPU each without vectors, and 23.4, 23.1 and 23.1 with them. The index took 9.6 MB without, and 80 MB with.
+An unfiltered search took 5.7 ms of CPU in an optimized build. The index took 9.7 MB without vectors, and 79 MB with them. These are three turns of 100,000 changes of price, in µs of CPU each:
+
+| Build | Without vectors | With them |
+| --- | --- | --- |
+| Optimized | 17.0, 19.5, 18.2 | 20.2, 16.5, 21.4 |
+| For tests | 19.0, 18.9, 24.5 | 23.4, 23.1, 23.1 |
+
+By WANDS's labels, nDCG at 10 was 0.674 for a `match` of the title, and 0.716 for a `knn`. A `hybrid` of 50 of each had 0.726 by `min_max`, and 0.732 by ranks.
+
+A cluster of three nodes and four groups, on the same cores, was loaded with those vectors and 157,006 that were made up, each as a real one plus half of another. One client searched it:
+
+| Filter on the price | Recall of 10 | The worst query | CPU of all nodes, ms | Median, ms | p99, ms |
+| --- | --: | --: | --: | --: | --: |
+| None | 0.998 | 0.9 | 26 | 19 | 65 |
+| A tenth | 0.996 | 0.7 | 9.1 | 8.8 | 23 |
+| A hundredth | 0.998 | 0.9 | 8.7 | 6.0 | 15 |
+| A thousandth | 1 | 1 | 5.1 | 5.3 | 14 |
+
+**That is about eight times the prototype's time for each code.** Only a sixth of it is the arithmetic. The rest is the ordinary pass, which copies and verifies the codes, reads every posting's seq,
+and asks whether each is alive before it looks at any bound. In the narrowest searches, the largest part is decompressing vectors, which hardly shrink. Neither has been tuned.

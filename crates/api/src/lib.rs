@@ -43,4 +43,5 @@ pub mod shared {
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents, count_named};
     pub use crate::table::{Cell, Table};
+    pub use epochal_dsl::pipeline::name_in as pipeline_in;
 }

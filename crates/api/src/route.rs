@@ -2,7 +2,7 @@
 
 use crate::manage::indexes::{self, Part};
 use crate::manage::scripts;
-use crate::manage::{aliases, analyze, backup, change_settings, field_caps, fills, orders, templates};
+use crate::manage::{aliases, analyze, backup, change_settings, field_caps, fills, orders, pipelines, templates};
 use crate::names;
 use crate::path::{segments, split_index};
 use crate::reply::Reply;
@@ -129,6 +129,12 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
         }
         ("GET", None, ["_scripts", id]) => Box::pin(scripts::get(request, id)).await,
         ("DELETE", None, ["_scripts", id]) => Box::pin(scripts::delete(request, id)).await,
+
+        ("PUT", None, ["_search", "pipeline", name]) => Box::pin(pipelines::put(request, name)).await,
+        ("GET", None, ["_search", "pipeline", names @ ..]) if names.len() < 2 => {
+            Box::pin(pipelines::get(request, names.first().copied())).await
+        }
+        ("DELETE", None, ["_search", "pipeline", name]) => Box::pin(pipelines::delete(request, name)).await,
 
         ("POST", None, ["_aliases"]) => aliases::change(request).await,
         ("PUT" | "POST", Some(index), ["_alias" | "_aliases", name]) => aliases::add(request, index, name).await,

@@ -21,6 +21,7 @@ pub mod minimum_should_match;
 pub mod mustache;
 pub mod numerals;
 pub mod params;
+pub mod pipeline;
 pub mod query;
 pub mod regexp;
 pub mod render;

@@ -76,8 +76,8 @@ fn resolve(
     let source = match (source, id) {
         (Some(source), None) => source,
         (None, Some(id)) => match meter.stored_scripts.ok_or_else(Failure::needs_stored_scripts)?.get(&id) {
-            Some(source) => source.to_string(),
-            None => return Ok(Err(ErrorKind::ScriptMissing.because(format!("unable to find script [{id}]")))),
+            Some(source) if crate::pipeline::name_in(&id).is_none() => source.to_string(),
+            _ => return Ok(Err(ErrorKind::ScriptMissing.because(format!("unable to find script [{id}]")))),
         },
         _ => return Err(Failure::illegal("a [script] needs either a [source] or an [id]")),
     };

@@ -1011,6 +1011,7 @@ fn a_key_with_a_filter_finds_the_nearest_among_its_own_documents() {
         json!({"query": {"script_score": {"query": {"match_all": {}}, "script": script}}}),
         json!({"post_filter": knn, "aggs": {"all": {"global": {}, "aggs": {"near": {"filter": knn}}}}}),
         json!({"rescore": {"query": {"rescore_query": knn}}}),
+        json!({"query": {"hybrid": {"queries": [knn, {"match_all": {}}]}}, "size": 2}),
     ];
     let answers = || {
         searches.clone().map(|search| {
@@ -1019,7 +1020,7 @@ fn a_key_with_a_filter_finds_the_nearest_among_its_own_documents() {
         })
     };
     let alone = answers();
-    assert_eq!(alone.each_ref().map(|(hits, _)| hits["total"]["value"].clone()), [2, 1, 1, 3, 2, 3]);
+    assert_eq!(alone.each_ref().map(|(hits, _)| hits["total"]["value"].clone()), [2, 1, 1, 3, 2, 3, 3]);
     // These are nearer, and the one without a vector would make the script fail.
     for picture in [json!([1]), json!([2]), json!(null)] {
         admin.post("/shop/_doc", json!({"seller": "bob", "picture": picture})).ok();

@@ -51,6 +51,7 @@ impl Right {
             | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
             | ("POST" | "DELETE", _, ["_search", "point_in_time"])
             | ("GET" | "POST" | "DELETE", None, ["_search", "scroll", ..])
+            | ("GET", None, ["_search", "pipeline", ..])
             | ("GET" | "HEAD", None, ["_index_template" | "_template" | "_scripts" | "_nodes", ..])
             | (
                 "GET" | "HEAD",

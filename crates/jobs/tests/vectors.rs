@@ -202,6 +202,35 @@ fn every_answer_is_the_twins_with_codes_of_signs() {
 }
 
 #[test]
+fn both_halves_of_a_hybrid_read_one_epoch_and_its_pipeline_is_restored() {
+    for_seeds(2, shape, async |rig| {
+        let (shop, sellers) = (&Shop::open(rig, [3, 40][rig.below(2)], 150).await, &Sellers::default());
+        rig.must("PUT /_search/pipeline/ranks", json!({"phase_results_processors": [{"score-ranker-processor": {}}]}))
+            .await;
+        rig.must("PUT /_snapshot/vault", json!({"type": "s3", "settings": {"bucket": Bucket::NAME}})).await;
+        rig.must("PUT /_snapshot/vault/first?wait_for_completion=true", json!({})).await;
+        rig.must("DELETE /_search/pipeline/ranks", "").await;
+        let restore = json!({"indices": "-*", "include_global_state": true});
+        rig.must("POST /_snapshot/vault/first/_restore?wait_for_completion=true", restore).await;
+        let search = async {
+            let mut answers = Vec::new();
+            for _ in 0..60 {
+                sleep(SECOND * rig.below(800) as u32 / 1000).await;
+                let question = Question { form: Form::Hybrid { is_by_rank: rig.below(2) == 0 }, ..shop.question() };
+                answers.push((shop.ask("/shop", question.search()).await, question));
+            }
+            sellers.must_stop.set(true);
+            answers
+        };
+        let [one, another] = [(); 2].map(|()| shop.edit_until_stopped(sellers));
+        for ((epoch, scores), question) in rig.under_faults(join4(one, another, reshape(rig, sellers), search)).await.3
+        {
+            assert_eq!(scores, question.answer(&shop.documents_at(epoch)), "at epoch {epoch}: {question:?}");
+        }
+    });
+}
+
+#[test]
 fn the_feed_a_snapshot_a_backup_and_a_reindex_have_the_vectors_of_their_epochs() {
     for_seeds(2, shape, async |rig| {
         let (shop, sellers) = (&Shop::open(rig, [3, 40, 260][rig.below(3)], 100).await, &Sellers::default());
@@ -265,6 +294,8 @@ fn vectors_are_refused_until_the_upgrade_is_finished() {
             ("PUT /shop", json!({"mappings": {"dynamic_templates": [template]}})),
             ("PUT /_index_template/shops", json!({"index_patterns": ["shop*"], "template": {"mappings": mappings}})),
             ("PUT /old/_mapping", mappings),
+            ("PUT /old/_settings", json!({"search.default_pipeline": "ranks"})),
+            ("PUT /_search/pipeline/ranks", json!({})),
         ] {
             let (status, refusal) = rig.insist(line, &body.to_string()).await;
             assert!(status == 400 && refusal.to_string().contains("finish the upgrade"), "{line} {body}: {refusal}");

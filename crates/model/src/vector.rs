@@ -103,3 +103,29 @@ impl IndexId {
         (1..OF_VECTORS).contains(&self.0)
     }
 }
+
+impl Query {
+    /// Has each `knn` in it look only among the documents that pass some filters. If those came afterwards, it could find
+    /// nothing, and what it lacks would tell of the others.
+    pub fn keep_neighbours_within(&mut self, filters: &[Query]) {
+        let within = |part: &mut Query| part.keep_neighbours_within(filters);
+        match self {
+            _ if filters.is_empty() => {}
+            Query::Nearest(nearest) => {
+                within(&mut nearest.filter);
+                let filter = [std::slice::from_ref(&nearest.filter), filters].concat();
+                nearest.filter = Query::Bool(crate::Bool { filter, ..Default::default() });
+            }
+            Query::Constant(inner) | Query::Boost(inner, _) => within(inner),
+            Query::Best(options, _) => options.iter_mut().for_each(within),
+            Query::Bool(crate::Bool { must, filter, should, must_not, .. }) => {
+                [must, filter, should, must_not].into_iter().flatten().for_each(within)
+            }
+            Query::FunctionScore(scored) => {
+                within(&mut scored.query);
+                scored.functions.iter_mut().for_each(|function| within(&mut function.filter));
+            }
+            _ => {}
+        }
+    }
+}

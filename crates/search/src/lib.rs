@@ -62,7 +62,7 @@ use epochal_steps::{
 pub use functions::of_value;
 pub use gateway::{
     Estimates, Frequency, Groups, Plan, PooledStatistics, Profile, Spelling, Watched, field_length, frequencies,
-    has_vectors, holders, holds_throughout, keep_neighbours_within, rewrite, scoring_statistics, search, spellings,
+    has_vectors, holders, holds_throughout, rewrite, scoring_statistics, search, spellings,
 };
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;

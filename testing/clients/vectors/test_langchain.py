@@ -27,8 +27,8 @@ class LangChainTest(unittest.TestCase):
         self.addCleanup(self.store.client.close)
         self.addCleanup(self.store.delete_index)
 
-    def find(self, k=2, **options):
-        return [found.page_content for found in self.store.similarity_search("oak table", k, **options)]
+    def find(self, k=2, query="oak table", **options):
+        return [found.page_content for found in self.store.similarity_search(query, k, **options)]
 
     def test_approximate_searches(self):
         self.open()
@@ -42,6 +42,15 @@ class LangChainTest(unittest.TestCase):
         self.store.delete([TEXTS[0]])
         self.store.add_texts(["long oak table"])
         self.assertEqual(self.find(), ["long oak table", TEXTS[1]])
+
+    def test_hybrid_searches(self):
+        self.open()
+        self.store.configure_search_pipelines("fused", keyword_weight=0.7, vector_weight=0.3)
+        self.addCleanup(self.store.client.search_pipeline.delete, id="fused")
+        self.assertTrue(self.store.search_pipeline_exists("fused"))
+        options = {"search_type": "hybrid_search", "search_pipeline": "fused", "query": "long table"}
+        self.assertEqual(self.find(**options), [TEXTS[2], TEXTS[0]])
+        self.assertEqual(self.find(post_filter={"range": {"metadata.price": {"gt": 80}}}, **options), [TEXTS[0]])
 
     def test_exact_searches(self):
         self.open(is_appx_search=False)

@@ -47,6 +47,13 @@ class LlamaIndexTest(unittest.TestCase):
         self.store.clear()
         self.assertEqual(self.find().ids, [])
 
+    def test_hybrid_searches(self):
+        self.open(search_pipeline="ranks")
+        self.opensearch.search_pipeline.put(id="ranks", body={"phase_results_processors": [{"score-ranker-processor": {}}]})
+        self.addCleanup(self.opensearch.search_pipeline.delete, id="ranks")
+        self.assertEqual(self.find(mode="hybrid").ids, [TEXTS[1], TEXTS[0]])
+        self.assertEqual(self.find(mode="hybrid", filters=CHEAP).ids, TEXTS[1:3])
+
     def test_an_engine_without_filters_gets_a_script(self):
         self.open(method={"name": "hnsw", "space_type": "l2", "engine": "nmslib"})
         self.assertEqual(self.find(filters=CHEAP).ids, TEXTS[1:3])

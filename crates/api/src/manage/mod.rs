@@ -12,6 +12,7 @@ pub mod fills;
 mod idle_options;
 pub mod indexes;
 pub mod orders;
+pub mod pipelines;
 pub mod scripts;
 pub mod settings;
 pub mod templates;

@@ -4,11 +4,12 @@ use crate::reply::Reply;
 use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
+use epochal_dsl::pipeline;
 use epochal_model::{ErrorKind, StoredScripts};
 use serde_json::{Value as Json, json};
 
-const MAX_ID_BYTES: usize = 255;
-const TIMEOUTS: &[&str] = &["master_timeout", "cluster_manager_timeout"];
+pub(super) const MAX_ID_BYTES: usize = 255;
+pub(super) const TIMEOUTS: &[&str] = &["master_timeout", "cluster_manager_timeout"];
 
 pub async fn put(mut request: Request<'_>, id: &str) -> Result<Reply> {
     request.params.ignore(TIMEOUTS);
@@ -28,6 +29,10 @@ pub async fn put(mut request: Request<'_>, id: &str) -> Result<Reply> {
     if !request.is_restoring() {
         epochal_script::compile(&source)?;
     }
+    store(&request, id, source, must_be_new).await
+}
+
+pub(super) async fn store(request: &Request<'_>, id: &str, source: String, must_be_new: bool) -> Result<Reply> {
     let key = request.idempotency_key(&[b"put script", id.as_bytes(), source.as_bytes()])?;
     if must_be_new {
         request.gateway.create_script(id.into(), source.into(), key, request.deadline.left()).await?;
@@ -41,19 +46,28 @@ pub async fn get(mut request: Request<'_>, id: &str) -> Result<Reply> {
     request.params.ignore(TIMEOUTS);
     request.finish_without_body()?;
     Ok(match request.gateway.stored_scripts(request.deadline.left()).await?.get(id) {
-        Some(source) => reply(200, json!({"_id": id, "found": true, "script": definition(source)})),
-        None => reply(404, json!({"_id": id, "found": false})),
+        Some(source) if pipeline::name_in(id).is_none() => {
+            reply(200, json!({"_id": id, "found": true, "script": definition(id, source)}))
+        }
+        _ => reply(404, json!({"_id": id, "found": false})),
     })
 }
 
-pub async fn delete(mut request: Request<'_>, id: &str) -> Result<Reply> {
+pub async fn delete(request: Request<'_>, id: &str) -> Result<Reply> {
+    if pipeline::name_in(id).is_some() {
+        return Err(Failure::invalid("a script's id has no '#'"));
+    }
+    forget(request, id, format!("stored script [{id}] does not exist")).await
+}
+
+pub(super) async fn forget(mut request: Request<'_>, id: &str, if_missing: String) -> Result<Reply> {
     request.params.ignore(TIMEOUTS);
     request.finish_without_body()?;
     let key = request.idempotency_key(&[b"delete script", id.as_bytes()])?;
     if request.gateway.stored_scripts(request.deadline.left()).await?.contains_key(id) {
         request.gateway.store_script(id.into(), None, key, request.deadline.left()).await?;
     } else {
-        let missing = ErrorKind::ScriptMissing.because(format!("stored script [{id}] does not exist"));
+        let missing = ErrorKind::ScriptMissing.because(if_missing);
         request.gateway.refuse(missing, key, request.deadline.left()).await?;
     }
     Ok(reply(200, json!({"acknowledged": true})))
@@ -61,11 +75,11 @@ pub async fn delete(mut request: Request<'_>, id: &str) -> Result<Reply> {
 
 /// The stored scripts as a backup's manifest lists them: the body that stores each, by its id.
 pub fn for_backup(scripts: &StoredScripts) -> Json {
-    scripts.iter().map(|(id, source)| (id.clone(), json!({"script": definition(source)}))).collect()
+    scripts.iter().map(|(id, source)| (id.clone(), json!({"script": definition(id, source)}))).collect()
 }
 
-fn definition(source: &str) -> Json {
-    json!({"lang": "painless", "source": source})
+fn definition(id: &str, source: &str) -> Json {
+    json!({"lang": pipeline::name_in(id).map_or("painless", |_| "search_pipeline"), "source": source})
 }
 
 fn reply(status: u16, body: Json) -> Reply {

@@ -172,6 +172,10 @@ impl Changes {
                 let is_on = json::flag(&name, value)?;
                 self.keep(name, if is_on { true.into() } else { Json::Null })?;
             }
+            epochal_dsl::pipeline::DEFAULT_SETTING => {
+                let pipeline = json::string(&name, value)?;
+                self.keep(name, pipeline.into())?;
+            }
             // Every index can have vectors.
             "knn" if value.is_null() || json::as_flag(&value) == Some(true) => self.keep(name, value)?,
             _ if is_in(&["knn"], &name) && json::as_flag(&value) == Some(false) => {}

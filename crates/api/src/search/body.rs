@@ -83,6 +83,8 @@ pub struct SearchBody {
     pub outer: Option<Outer>,
     pub(super) min_score: Option<f32>,
     pub(super) post_filter: Option<Json>,
+    /// The name or the definition of its `search_pipeline`.
+    pub(super) pipeline: Option<Box<Json>>,
     pub(super) sort: Vec<Json>,
     pub(super) search_after: Option<Vec<Json>>,
     pub(super) aggregations: Option<Json>,
@@ -140,6 +142,11 @@ impl SearchBody {
         let mut search = SearchBody::parse_without_url(body, index)?;
         search.selection = Selection::from_params(params)?;
         search.pools_statistics = params.take("search_type").map_or(Ok(false), |name| pools_statistics(&name))?;
+        if let Some(name) = params.take("search_pipeline")
+            && search.pipeline.replace(Box::new(name.into())).is_some()
+        {
+            return Err(Failure::illegal("[search_pipeline] cannot be in both the URL and the body"));
+        }
         if let Some(source) = source_filter::from_params(params)? {
             search.source = source;
         }
@@ -248,6 +255,7 @@ impl SearchBody {
             outer: None,
             min_score: body.read("min_score", json::number)?.map(|min| min as f32),
             post_filter: body.take("post_filter"),
+            pipeline: body.take("search_pipeline").map(Box::new),
             sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
             search_after: body.read("search_after", json::array)?,
             aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
@@ -280,6 +288,11 @@ impl SearchBody {
         self.total_as_number = true;
         self.count_up_to = self.count_up_to.and(Some(COUNT_ALL));
         Ok(())
+    }
+
+    /// The options of its query, if that is a `hybrid`.
+    pub(super) fn hybrid(&self) -> Option<&Json> {
+        self.query.as_ref()?.as_object().filter(|query| query.len() == 1)?.get("hybrid")
     }
 
     pub fn has_search_after(&self) -> bool {

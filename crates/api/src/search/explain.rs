@@ -76,6 +76,9 @@ async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) 
     let resolved = body.resolve(reader, reader.open_index(index)?)?;
     let (reader, index) = (&*resolved.narrow(reader), resolved.index);
     let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };
+    if body.hybrid().is_some() {
+        return Err(super::hybrid::refuse("[_explain]"));
+    }
     let search = Plan::new(body, &index.schema, meter_of(reader))?.search;
     let by_id =
         Search { query: Query::Ids(vec![id.into()]), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };

@@ -8,7 +8,7 @@
 //! | `single`, `multi`, `scroll` | Take a request, and choose its epoch |
 //! | `several`, `terminate` | Merge or cut the answers of single indexes |
 //! | `one`, `answer` | Answer a search of one index |
-//! | `aggregations`, `collapse`, `narrowing` | Make the further searches that it needs |
+//! | `aggregations`, `collapse`, `hybrid`, `narrowing` | Make the further searches that it needs |
 //! | `page` | Finds one page of hits, with `rescore`, `highlight`, `extras` and `explain` |
 //! | `plan`, `hits`, `body` | Compile a search, show its hits, and read its JSON |
 
@@ -22,6 +22,7 @@ mod extras;
 mod fields;
 mod highlight;
 mod hits;
+mod hybrid;
 mod inner_hits;
 mod lookups;
 mod multi;

@@ -39,7 +39,7 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
     let for_plan = meter.on(&plan_account);
     let compile =
         |meter: Meter| Ok((Plan::new(body, &index.schema, meter)?, Aggregations::of(body, &index.schema, meter)?));
-    let (Plan { mut search, post_filter, order, mut parts }, mut aggregations) =
+    let (Plan { mut search, post_filter, fuser, order, mut parts }, mut aggregations) =
         lookups::compile(reader, &index, for_plan, compile).await?;
     search.aggregations = aggregations.requests();
     if let Some(boost) = lookups::boost_of(reader, &index, &body.indices_boost)? {
@@ -48,14 +48,23 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
     let total_as_number = body.total_as_number;
     let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default), total_as_number };
 
+    let fused = match fuser {
+        Some(fuser) => {
+            Some(Box::pin(fuser.run(&searcher, post_filter.as_ref(), search.count_up_to)).await.map(Box::new)?)
+        }
+        None => None,
+    };
     // The hits and the aggregations then take a search each, and its typos and phrases need be looked up only once.
-    let is_searched_twice = post_filter.is_some() && !search.aggregations.is_empty();
-    let rewritten = if is_searched_twice { Some(Box::pin(searcher.rewrite(&search.query)).await?) } else { None };
-    let query = rewritten.as_ref().unwrap_or(&search.query);
-    let filtered = post_filter.map(|filter| {
-        let query = Query::Bool(Bool { must: vec![query.clone()], filter: vec![filter], ..Bool::default() });
-        Search { query, aggregations: Vec::new(), ..search.clone() }
-    });
+    let is_searched_twice = (post_filter.is_some() || fused.is_some()) && !search.aggregations.is_empty();
+    let needs_rewriting = is_searched_twice && fused.is_none();
+    let rewritten = if needs_rewriting { Some(Box::pin(searcher.rewrite(&search.query)).await?) } else { None };
+    let query = fused.as_ref().map(|fused| &fused.union).or(rewritten.as_ref()).unwrap_or(&search.query);
+    let for_hits = match &fused {
+        Some(fused) => Some(fused.candidates.clone()),
+        None => post_filter
+            .map(|filter| Query::Bool(Bool { must: vec![query.clone()], filter: vec![filter], ..Bool::default() })),
+    };
+    let filtered = for_hits.map(|query| Search { query, aggregations: Vec::new(), ..search.clone() });
     let for_hits = filtered.as_ref().unwrap_or(&search);
     let collapse = body.collapse.clone().map(|options| Collapse::parse(&index.schema, options, for_plan).map(Box::new));
     let mut collapse = collapse.transpose()?;
@@ -83,6 +92,7 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
     } else {
         hits.await?
     };
+    found.total = fused.as_ref().map_or(found.total, |fused| fused.total);
     let results = std::mem::take(&mut found.aggregations);
     if aggregations.need_more_searches() {
         let finish = async {

@@ -2,10 +2,12 @@
 
 use super::asked_hits::InnerHits;
 use super::body::SearchBody;
+use super::hybrid::{Fuser, union_of};
 use crate::result_window::{check_window, result_window};
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
-use epochal_dsl::query;
+use epochal_dsl::pipeline::Fusion;
+use epochal_dsl::query::{self, Hybrid};
 use epochal_dsl::sort::{self, Order};
 use epochal_model::{Bool, FunctionScore, Query, Schema, Search, Slot, SortBy, SortKey};
 use epochal_platform::in_proportion_to;
@@ -20,6 +22,8 @@ pub struct Plan {
     pub search: Search,
     /// What the hits must match too, but not what is aggregated.
     pub post_filter: Option<Query>,
+    /// Set if the query is the union of a `hybrid`'s, and the hits are to have their fused scores.
+    pub fuser: Option<Box<Fuser>>,
     pub order: Order,
     pub parts: query::Parts,
 }
@@ -44,12 +48,15 @@ impl Plan {
         let mut parts = body.outer.as_ref().map(|outer| outer.parts.clone()).unwrap_or_default();
         parts.respelled = body.respelled.clone();
         parts.is_for_statistics = is_for_statistics;
+        let hybrid =
+            body.hybrid().map(|options| Hybrid::compile(schema, options.clone(), meter, &mut parts)).transpose()?;
         let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
-        let query = match &body.query {
-            Some(query) => compile(query.clone())?,
-            None => body.compiled_query.clone().unwrap_or(Query::All),
+        let query = match (&hybrid, &body.query) {
+            (Some(hybrid), _) => union_of(&hybrid.queries),
+            (None, Some(query)) => compile(query.clone())?,
+            (None, None) => body.compiled_query.clone().unwrap_or(Query::All),
         };
-        let query = match body.min_score {
+        let query = match body.min_score.filter(|_| hybrid.is_none()) {
             None => query,
             min_score => FunctionScore { min_score, ..FunctionScore::of(query) }.into(),
         };
@@ -102,7 +109,10 @@ impl Plan {
             }
             search.after = after.clone();
         }
-        Ok(Plan { search, post_filter, order, parts })
+        let fuser = hybrid.map(|hybrid| Fuser::new(hybrid, body, &search, schema, meter)).transpose()?.flatten();
+        // A bad pipeline is refused even where it has no effect.
+        body.pipeline.as_ref().filter(|_| fuser.is_none()).map(|it| Fusion::of(it, meter)).transpose()?;
+        Ok(Plan { search, post_filter, fuser: fuser.map(Box::new), order, parts })
     }
 }
 

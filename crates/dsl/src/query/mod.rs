@@ -3,6 +3,7 @@
 mod fields;
 pub mod flat;
 pub mod geo;
+mod hybrid;
 mod leaves;
 pub mod nested;
 mod normalize;
@@ -27,6 +28,7 @@ use crate::meter::Meter;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_model::{Bool, NestedId, Query, Schema};
 use epochal_source::Normalizers;
+pub use hybrid::Hybrid;
 use nested::AskedHits;
 use serde_json::Value as Json;
 use std::{collections::BTreeSet, sync::Arc};
@@ -176,6 +178,7 @@ impl<'a> Compiler<'a> {
             "distance_feature" => self.with_options(Object::new("distance_feature", body)?, Self::distance_feature),
             "more_like_this" => self.with_options(Object::new("more_like_this", body)?, Self::more_like_this),
             "knn" => self.on_field("knn", None, body, Self::knn),
+            "hybrid" => Err(Failure::illegal("a [hybrid] must be the whole [query] of a search")),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
         }?;

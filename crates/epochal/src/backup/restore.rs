@@ -141,12 +141,15 @@ fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result
     Ok(())
 }
 
-/// A stored script that is there already must be the same.
+/// A stored script or a search pipeline that is there already must be the same.
 fn add_scripts(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     for (id, body) in &manifest.scripts {
-        let path = format!("/_scripts/{}?create=true", segment(id));
-        let added = gateways.insist("PUT", &path, Some(&new_key()?), body.to_string().as_bytes());
-        added.context("a stored script of the backup was refused, and no index was restored")?;
+        let (path, body) = match epochal_api::shared::pipeline_in(id).zip(body["script"]["source"].as_str()) {
+            Some((name, definition)) => (format!("/_search/pipeline/{}", segment(name)), definition.into()),
+            None => (format!("/_scripts/{}", segment(id)), body.to_string()),
+        };
+        let added = gateways.insist("PUT", &format!("{path}?create=true"), Some(&new_key()?), body.as_bytes());
+        added.context("a stored script or a search pipeline of the backup was refused, and no index was restored")?;
     }
     Ok(())
 }

@@ -71,6 +71,11 @@ impl Survey {
             let parts = Vec::from_iter(name.trim_start_matches("index.").split('.'));
             let piece = match parts[..] {
                 [family, ..] if LEFT_BEHIND.contains(&family) => continue,
+                ["search", "default_pipeline"] if value != "_none" => {
+                    self.obstacles
+                        .push(format!("setting {name}: no pipeline is copied; put it, and set this afterwards"));
+                    continue;
+                }
                 ["analysis", section, item, ..] => {
                     let rank = ANALYSIS_SECTIONS.iter().position(|known| *known == section).unwrap_or(0);
                     (1 + rank, format!("{section} {item}"))

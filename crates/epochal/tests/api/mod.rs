@@ -16,6 +16,7 @@ mod details;
 mod epochs;
 mod fields;
 mod hidden_source;
+mod hybrid;
 mod indexes;
 mod java;
 mod listings;

@@ -48,7 +48,7 @@ impl Reader {
             let groups = IndexAtEpoch::new(self, index, None);
             let estimates = self.gateway.lengths.estimates();
             let (filters, mut query) = (&self.filters(index)?, query.clone());
-            epochal_search::keep_neighbours_within(&mut query, filters);
+            query.keep_neighbours_within(filters);
             let query = &query;
             match profile {
                 None => epochal_search::rewrite(&groups, estimates, index, query, filters).await,

@@ -117,7 +117,7 @@ impl Reader {
             return Ok(Cow::Borrowed(search));
         }
         let mut search = search.clone();
-        epochal_search::keep_neighbours_within(&mut search.query, &filter);
+        search.query.keep_neighbours_within(&filter);
         search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
         Ok(Cow::Owned(search))
     }

@@ -15,6 +15,10 @@ pub enum Form {
     FilteredAfterwards,
     KnnScore,
     Painless,
+    /// The `knn` and the price are fused by their ranks, or else by the mean of their shares of their ranges.
+    Hybrid {
+        is_by_rank: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -39,6 +43,11 @@ impl Question {
             Form::FilteredAfterwards => {
                 json!({"bool": {"must": {"knn": {"picture": {"vector": vector, "k": k}}}, "filter": filter}})
             }
+            Form::Hybrid { .. } => {
+                let dear = json!({"function_score": {"field_value_factor": {"field": "price"}}});
+                let queries = json!([{"knn": {"picture": {"vector": vector, "k": k}}}, dear]);
+                json!({"hybrid": {"queries": queries, "filter": self.max_price.map(|_| filter)}})
+            }
             Form::KnnScore => {
                 let params = json!({"field": "picture", "query_value": vector, "space_type": self.space.0});
                 let script = json!({"lang": "knn", "source": "knn_score", "params": params});
@@ -49,7 +58,8 @@ impl Question {
                 json!({"script_score": {"query": filter, "script": {"source": source, "params": {"to": vector}}}})
             }
         };
-        json!({"query": query, "size": k, "sort": ["_score", "name"], "_source": false})
+        let pipeline = if matches!(self.form, Form::Hybrid { is_by_rank: true }) { "ranks" } else { "_none" };
+        json!({"query": query, "size": k, "sort": ["_score", "name"], "_source": false, "search_pipeline": pipeline})
     }
 
     /// As OpenSearch's manual gives it. The tests' values are eighths, so every order of adding gives the same sum.
@@ -73,16 +83,40 @@ impl Question {
         match self.form {
             Form::Knn => self.nearest(documents, self.max_price.is_some().then_some(&passes)),
             Form::FilteredAfterwards => self.nearest(documents, None).into_iter().filter(|it| passes(&it.0)).collect(),
+            Form::Hybrid { is_by_rank } => {
+                let near = Question { form: Form::Knn, vector: self.vector.clone(), ..*self }.answer(documents);
+                let dear = documents.keys().filter(|id| passes(id)).map(|id| (id.clone(), price(id) as f32));
+                let mut fused = BTreeMap::<String, f64>::new();
+                for mut hits in [Vec::from_iter(near), Vec::from_iter(dear)] {
+                    hits.sort_by(|a, b| b.1.total_cmp(&a.1).then(documents[&b.0].0.cmp(&documents[&a.0].0)));
+                    hits.truncate(self.k);
+                    for (place, (id, score)) in hits.iter().enumerate() {
+                        let [max, min, own] = [hits[0].1, hits[hits.len() - 1].1, *score].map(f64::from);
+                        *fused.entry(id.clone()).or_default() += match (own - min) / (max - min) {
+                            _ if is_by_rank => 1.0 / (61 + place) as f64,
+                            _ if max == min => 0.5,
+                            0.0 => 0.0005,
+                            share => share / 2.0,
+                        };
+                    }
+                }
+                self.best_of(fused.into_iter().map(|(id, score)| (id, score as f32)).collect())
+            }
             Form::KnnScore | Form::Painless => {
                 let scored = documents.iter().filter(|it| passes(it.0)).map(|(id, (_, source))| {
                     let extra = if matches!(self.form, Form::Painless) { price(id) as f32 } else { 0.0 };
                     (id.clone(), vector_of(source).map_or(0.0, |vector| self.score(&vector) + extra))
                 });
-                let mut all = Vec::from_iter(scored);
-                all.sort_by(|a, b| b.1.total_cmp(&a.1));
-                all.into_iter().take(self.k).collect()
+                self.best_of(scored.collect())
             }
         }
+    }
+
+    /// Ties go by the name.
+    fn best_of(&self, all: Scores) -> Scores {
+        let mut all = Vec::from_iter(all);
+        all.sort_by(|a, b| b.1.total_cmp(&a.1));
+        all.into_iter().take(self.k).collect()
     }
 
     fn nearest(&self, documents: &Documents, filter: Option<&dyn Fn(&String) -> bool>) -> Scores {

@@ -39,7 +39,7 @@ pub use pooled::PooledStatistics;
 pub use profile::{Profile, Watched};
 pub use rewrite::holds_throughout;
 pub use spellings::{Frequency, Spelling};
-pub use vectors::{has_vectors, keep_neighbours_within};
+pub use vectors::has_vectors;
 
 use crate::Limits;
 use crate::shortcut::Shortcut;

@@ -47,6 +47,13 @@ pub fn story(dice: &mut Dice, index: &Index) -> Draft {
     let (size, extra) = (dice.size("size", 10_000), dice.pick(&["", r#","explain":true"#, r#","fields":["*"]"#]));
     let search = format!(r#"{{"query":{{"bool":{{"should":[{queries}]}}}},"size":{size}{extra}}}"#);
 
+    let halves =
+        list(dice.size("hybrid_queries", 5), |place| if place % 2 == 0 { query.clone() } else { filter.into() });
+    let depth = dice.size("pagination_depth", MAX_K);
+    let hybrid = format!(
+        r#"{{"query":{{"hybrid":{{"queries":[{halves}],"filter":{filter},"pagination_depth":{depth}}}}},"search_pipeline":"ranks"}}"#
+    );
+
     let edit = dice.pick(&[
         r#"{"doc":{"price":-1}}"#,
         r#"{"script":"ctx._source.v0[0]++"}"#,
@@ -60,6 +67,8 @@ pub fn story(dice: &mut Dice, index: &Index) -> Draft {
     let story = Draft::plain("PUT", &name, definition)
         .then("POST", format!("{name}/_bulk"), stock)
         .then("POST", format!("{name}/_search"), search)
+        .then("PUT", "/_search/pipeline/ranks", r#"{"phase_results_processors":[{"score-ranker-processor":{}}]}"#)
+        .then("POST", format!("{name}/_search"), hybrid)
         .then("POST", format!("{name}/_mget"), gets)
         .then("POST", format!("{name}/_bulk"), edits);
     Draft { sending: Some((1, std::time::Duration::from_secs(10))), ..story }

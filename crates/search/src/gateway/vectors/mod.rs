@@ -24,29 +24,6 @@ pub fn has_vectors(query: &Query) -> bool {
     !holds_throughout(query, &|part| !are_needed_by(part))
 }
 
-/// Has each `knn` of a query look only among the documents that pass some filters. If those came afterwards, it could find
-/// nothing, and what it lacks would tell of the others.
-pub fn keep_neighbours_within(query: &mut Query, filters: &[Query]) {
-    let within = |part: &mut Query| keep_neighbours_within(part, filters);
-    match query {
-        _ if filters.is_empty() => {}
-        Query::Nearest(nearest) => {
-            within(&mut nearest.filter);
-            nearest.filter = all_of([std::slice::from_ref(&nearest.filter), filters].concat());
-        }
-        Query::Constant(inner) | Query::Boost(inner, _) => within(inner),
-        Query::Best(options, _) => options.iter_mut().for_each(within),
-        Query::Bool(Bool { must, filter, should, must_not, .. }) => {
-            [must, filter, should, must_not].into_iter().flatten().for_each(within)
-        }
-        Query::FunctionScore(scored) => {
-            within(&mut scored.query);
-            scored.functions.iter_mut().for_each(|function| within(&mut function.filter));
-        }
-        _ => {}
-    }
-}
-
 fn all_of(filter: Vec<Query>) -> Query {
     Query::Bool(Bool { filter, ..Bool::default() })
 }

@@ -1,0 +1,133 @@
+//! Fuses the best hits of a `hybrid`'s queries, which all read the search's one epoch.
+//!
+//! The search itself has their union for its query, and that is what is counted, aggregated, highlighted or sorted by fields.
+//! A page by score is taken from the *candidates*: just the fused hits, as a query that gives each its score.
+
+use super::body::SearchBody;
+use super::profile::Searcher;
+use super::rescore::score_of;
+use crate::result_window::result_window;
+use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::meter::Meter;
+use epochal_dsl::pipeline::{self, Fusion};
+use epochal_dsl::query::Hybrid;
+use epochal_dsl::sort;
+use epochal_model::{Bool, Error, Query, Schema, Search, SortBy, SortKey, Total};
+use futures::future::{try_join, try_join_all};
+
+/// Several hits may collapse into one, so unless it is told it fuses so many for each place on the page.
+const DEPTH_FOR_A_GROUP: u64 = 10;
+/// A candidate is held as a hit, while it is fused, and by the steps that are under way.
+const MEMORY_FOR_A_CANDIDATE: usize = 512;
+
+/// A `hybrid` whose scores are wanted.
+pub struct Fuser {
+    queries: Vec<Query>,
+    depth: usize,
+    fusion: Fusion,
+    min_score: Option<f32>,
+}
+
+/// What it comes to at the epoch.
+pub struct Fused {
+    /// The search's query, rewritten for running again.
+    pub union: Query,
+    pub candidates: Query,
+    pub total: Total,
+}
+
+pub fn refuse(what: &str) -> Failure {
+    Failure::illegal(format!("[hybrid] cannot be used with {what}"))
+}
+
+pub fn union_of(queries: &[Query]) -> Query {
+    Query::Best(queries.to_vec(), 0.0)
+}
+
+impl Fuser {
+    /// `None` if a search has no use for scores.
+    pub fn new(
+        hybrid: Hybrid,
+        body: &SearchBody,
+        search: &Search,
+        schema: &Schema,
+        meter: Meter,
+    ) -> Result<Option<Fuser>> {
+        let is_by_score = search.sort.first() == Some(&sort::BEST_FIRST);
+        let reads_score = |key: &SortKey| match &key.by {
+            SortBy::Script(script) => script.script.reads_score,
+            by => *by == SortBy::Score,
+        };
+        let is_scored = body.min_score.is_some() || search.size > 0 && search.sort.iter().any(reads_score);
+        let obstacles = [
+            (body.scrolls_after.is_some() || body.chooses_writes, "a scroll or a write by a query"),
+            (body.slice.is_some(), "[slice]"),
+            (body.explain, "[explain]"),
+            (!body.rescore.is_empty(), "[rescore]"),
+            (is_scored && body.among.is_some(), "several indexes"),
+            (is_scored && !is_by_score, "a [sort] that does not begin with the best score, if scores are needed"),
+        ];
+        if let Some((_, what)) = obstacles.into_iter().find(|(is_there, _)| *is_there) {
+            return Err(refuse(what));
+        }
+        if !is_scored {
+            return Ok(None);
+        }
+        if hybrid.depth.is_none() && (search.from > 0 || search.after.is_some()) {
+            return Err(Failure::illegal(
+                "paging a [hybrid] needs a [pagination_depth], the same for every page, since the scores depend on it",
+            ));
+        }
+        let window = result_window(schema);
+        let usual = search.size.max(1) as u64 * if body.collapse.is_some() { DEPTH_FOR_A_GROUP } else { 1 };
+        let depth = hybrid.depth.unwrap_or(usual.min(window));
+        if depth > window {
+            return Err(Failure::illegal(format!("[pagination_depth] is limited to [max_result_window], {window}")));
+        }
+        let default = schema.settings.get(pipeline::DEFAULT_SETTING).map(|name| name.as_str().into());
+        let fusion = body.pipeline.as_deref().or(default.as_ref()).map(|it| Fusion::of(it, meter));
+        let fusion = fusion.transpose()?.unwrap_or_default();
+        fusion.check(hybrid.queries.len())?;
+        Ok(Some(Fuser { queries: hybrid.queries, depth: depth as usize, fusion, min_score: body.min_score }))
+    }
+
+    /// As in OpenSearch, only the hits that pass the `post_filter` are fused.
+    pub async fn run(&self, searcher: &Searcher<'_>, post_filter: Option<&Query>, count_up_to: u64) -> Result<Fused> {
+        let queries = try_join_all(self.queries.iter().map(|query| searcher.rewrite(query))).await?;
+        let union = union_of(&queries);
+        let find = async |query: &Query, size: usize, count_up_to: u64| {
+            let query = match post_filter {
+                Some(filter) => filtered(query.clone(), filter.clone()),
+                None => query.clone(),
+            };
+            let sort = vec![sort::BEST_FIRST, SortKey::new(SortBy::SeqNo, true)];
+            searcher
+                .search(&Search { query, sort, after: None, from: 0, size, count_up_to, aggregations: Vec::new() })
+                .await
+        };
+        let count = async {
+            let is_wanted = count_up_to > 0 && self.min_score.is_none();
+            Ok::<_, Error>(if is_wanted { Some(find(&union, 0, count_up_to).await?.total) } else { None })
+        };
+        let best = try_join_all(queries.iter().map(|query| find(query, self.depth, 0)));
+        let (best, total) = try_join(best, count).await?;
+        searcher
+            .reader
+            .account()
+            .charge(MEMORY_FOR_A_CANDIDATE * best.iter().map(|it| it.hits.len()).sum::<usize>())?;
+
+        let lists = best.iter().map(|found| Vec::from_iter(found.hits.iter().map(|hit| (hit.seq, score_of(hit)))));
+        let mut scores = self.fusion.fuse(&Vec::from_iter(lists));
+        scores.retain(|&(_, score)| self.min_score.is_none_or(|min| score >= min));
+        let total = total.unwrap_or(match scores.len() as u64 {
+            count if count > count_up_to => Total::MoreThan(count_up_to),
+            count => Total::Exactly(count),
+        });
+        // The union gives them lists to be driven by.
+        Ok(Fused { candidates: filtered(Query::Versions(scores), union.clone()), union, total })
+    }
+}
+
+fn filtered(query: Query, filter: Query) -> Query {
+    Query::Bool(Bool { must: vec![query], filter: vec![filter], ..Bool::default() })
+}
