@@ -91,6 +91,8 @@ shortcuts! {
     Deferred,
     /// A list is fetched in place of probes. It speaks only for the seqs that were fetched.
     Fetched,
+    /// Likewise, by an estimate and before any probe. It must have come whole, and not be scored.
+    FetchedAtOnce,
     /// A copy of a filter's list stands for probes. It speaks only for the seqs and the epochs that it covers.
     CopiedList,
     /// A part of the driver is left out. The copy of a list that every match is in must cover the part's seqs, and have none of them.

@@ -438,6 +438,8 @@ pub struct List {
     /// If so, and they are few enough to be worth testing for, each one's weight.
     pub weights: SmallVec<[WordWeight; 1]>,
     pub phrase: Since<8, Option<Box<PhraseList>>>,
+    /// About how many postings it has, if it may be worth fetching. It may be far off.
+    pub estimate: Since<10, Option<u64>>,
 }
 
 impl Pass {

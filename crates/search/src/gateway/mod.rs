@@ -276,6 +276,7 @@ impl<'a, G: Groups> Searcher<'a, G> {
         loop {
             self.measure_if_needed(&mut query, search, may_presume).await?;
             let mut plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
+            plan.tells_lengths = self.groups.cluster_version() >= ClusterVersion::V10;
             plan.presume(may_presume.then(|| self.presume(&query, search, &plan.drivers)).flatten());
             let outcome = self.execute(&plan).await;
             self.groups.note_plan(&plan);

@@ -58,6 +58,8 @@ pub struct Plan<'a> {
     max_postings: Option<u64>,
     /// If set, it holds for the first stage.
     pub(super) presumed: Option<Presumed>,
+    /// Whether the nodes are new enough to be told the estimates.
+    pub(super) tells_lengths: bool,
 }
 
 /// What is done about a document that is in several drivers.
@@ -152,6 +154,7 @@ impl<'a> Plan<'a> {
             count_limit,
             max_postings,
             presumed: None,
+            tells_lengths: false,
         }
     }
 
@@ -269,6 +272,7 @@ impl<'a> Plan<'a> {
                 is_in_signature,
                 weights: list.terms.iter().filter(|_| is_tested).map(weight).collect(),
                 phrase: Since(phrase_of(id)),
+                estimate: Since(list.estimate.filter(|_| self.tells_lengths && id != driver && !is_in_signature)),
             }
         };
         let range_postings = self.range_postings(driver, lists.len() > 1, &condition, count_limit);

@@ -68,6 +68,19 @@ impl Asked {
     }
 }
 
+impl Deferred<'_> {
+    /// How many of its postings a test's list is to be probed for.
+    pub fn asked_of(&self, test: usize) -> usize {
+        self.asked[test].seqs.len()
+    }
+
+    /// Goes by a list that is not scored and has since been fetched whole, in place of probing it.
+    pub fn take_fetched(&mut self, test: usize, presence: &Presence) {
+        self.presence.share_fetched(test, presence);
+        self.asked[test] = Asked::default();
+    }
+}
+
 impl Routes {
     /// Takes the list's frequencies out of the answers, in the order of their seqs.
     fn gather(&self, answers: &mut [Answers]) -> Vec<u32> {

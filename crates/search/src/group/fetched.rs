@@ -1,6 +1,7 @@
 //! Fetches a list that the driver does not cover, if that is less than to send it the candidates that are still to come.
 //!
-//! The first round of probes tells the list's length, and how many candidates the pass is likely to need. What has been
+//! The first round of probes tells the list's length, and how many candidates the pass is likely to need. If that round could not
+//! be the last, the gateway's estimate may show beforehand that the list is better fetched in its place. What has been
 //! fetched is tested like a list that is covered, except that its frequencies are still probed for. Unlike a
 //! [copy](super::filter_cache), it serves only this pass.
 //!
@@ -15,7 +16,7 @@ use super::verify::Site;
 use super::window::Fetched;
 use crate::shortcut::Shortcut;
 use crate::step::{List, Reply, Request, Step, unexpected};
-use crate::tuning::rounds::{CANDIDATES_PER_NOMINEE, FETCHED_PER_CANDIDATE};
+use crate::tuning::rounds::{CANDIDATES_PER_NOMINEE, FETCHED_PER_CANDIDATE, FIRST_MATCH_RATE};
 use epochal_model::{Error, GroupId, Seq, Term};
 use epochal_store::BLOCK;
 use futures::future::try_join_all;
@@ -37,13 +38,16 @@ impl<P: Peers> Execution<'_, P> {
     pub async fn fetch_short_lists(&mut self, cursor: Cursor, nominees: usize) -> Result<bool, Error> {
         let (site, tests, limits) = (self.site(), self.presence.tests, self.pass.limits);
         let before = self.stretches.take();
+        // Only before the first round is a sample still waiting.
+        let is_early = self.uncounted > 0;
         before.inspect(|before| self.presence.set_fetched(before.test, None));
         let held: usize = (0..tests.len()).filter_map(|test| Some(self.presence.fetched(test)?.postings.len())).sum();
         let mut room = POSTINGS_PER_HELD_CANDIDATE * f64::from(limits.round_candidates) - held as f64;
 
         let [all, left] = [Cursor::new(self.reader), cursor].map(|cursor| self.postings_left(cursor) as f64);
         let (total, done) = (&self.counters.total, (all - left).max(1.0));
-        let to_count = left.min(done * total.missing() as f64 / at_least_expected(total.count()).max(0.5));
+        let matches = at_least_expected(total.count()) + FIRST_MATCH_RATE * self.uncounted as f64;
+        let to_count = left.min(done * total.missing() as f64 / matches.max(0.5));
         let of_driver = self.reader.seqs();
         let seqs = self.pass.seqs.start.max(of_driver.start)..self.pass.seqs.end.min(of_driver.end);
         let share_of_seqs =
@@ -52,26 +56,33 @@ impl<P: Peers> Execution<'_, P> {
         let (mut wanted, mut stretch_blocks) = (Vec::new(), None);
         for (number, test) in tests.iter().enumerate().filter(|&(number, _)| self.presence.fetched(number).is_none()) {
             let list = &self.pass.lists[test.place];
-            let postings = postings_of(list, &self.results.statistics);
+            let postings = match is_early {
+                true => list.estimate.0.filter(|_| !list.is_scored),
+                false => postings_of(list, &self.results.statistics),
+            };
             let Some(postings) = postings.filter(|_| test.mark.is_none() && list.terms.len() == 1) else { continue };
             let postings = postings as f64 * share_of_seqs;
             let known = before.filter(|before| before.test == number).map(|before| before.open_share);
-            let open_share = known.unwrap_or((self.probed[test.place] as f64 / done).min(1.0));
+            let waiting: usize = self.deferred.iter().map(|window| window.asked_of(number)).sum();
+            let open_share = known.unwrap_or(((self.probed[test.place] as f64 + waiting as f64) / done).min(1.0));
             // While any posting may have an optional word, its bound is too high for it to be skipped.
             let is_required = || self.pass.condition.clauses().iter().any(|clause| clause.as_list() == Some(list.id));
             let for_page = match list.is_scored && !is_required() {
                 true => open_share * (left - to_count),
                 false => (CANDIDATES_PER_NOMINEE * nominees as f64).min(open_share * (left - to_count)),
             };
-            let candidates = open_share * to_count + for_page;
+            let candidates = waiting as f64 + open_share * to_count + for_page;
             if candidates <= limits.short_list.into() {
                 continue;
             }
-            let by_stretches = postings * to_count / all + FETCHED_PER_CANDIDATE * for_page;
+            let by_stretches = postings * to_count / all + FETCHED_PER_CANDIDATE * (for_page + waiting as f64);
             if postings <= room.min(FETCHED_PER_CANDIDATE * candidates).min(2.0 * by_stretches) {
                 room -= postings;
                 wanted.push((number, seqs.clone(), postings));
-            } else if by_stretches < FETCHED_PER_CANDIDATE * candidates && self.stretches.is_none() && self.can_defer()
+            } else if !is_early
+                && by_stretches < FETCHED_PER_CANDIDATE * candidates
+                && self.stretches.is_none()
+                && self.can_defer()
             {
                 let stretch = to_count.min(room / postings * all);
                 let Some((seqs, blocks)) = self.stretch(cursor, (stretch / BLOCK as f64).ceil() as usize) else {
@@ -87,8 +98,12 @@ impl<P: Peers> Execution<'_, P> {
         }
         Shortcut::Fetched.note();
         let list_of = |test: usize| &site.pass.lists[tests[test].place];
-        let fetches = wanted.iter().map(|(test, seqs, postings)| site.fetch(list_of(*test), seqs, *postings as u64));
-        for ((test, seqs, _), shares) in wanted.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {
+        let fetch = |(test, seqs, postings): &(usize, Range<Seq>, f64)| {
+            site.fetch(list_of(*test), seqs.clone(), *postings as u64, is_early)
+        };
+        let fetched = try_join_all(Vec::from_iter(wanted.iter().map(fetch))).await?;
+        for ((test, seqs, _), shares) in wanted.iter().zip(fetched) {
+            let Some(shares) = shares else { continue };
             let mut postings = Vec::with_capacity(shares.iter().flatten().map(|(_, share)| share.len()).sum());
             for (group, share) in shares.into_iter().flatten() {
                 self.results.cost.steps += u32::from(group != self.group);
@@ -102,6 +117,7 @@ impl<P: Peers> Execution<'_, P> {
             // The stable sort merges the pieces of a split list.
             postings.sort();
             self.presence.set_fetched(*test, Some(Fetched { seqs: seqs.clone(), postings }));
+            self.deferred.iter_mut().for_each(|window| window.take_fetched(*test, &self.presence));
         }
         self.results.cost.rounds += 1;
         self.scans.note_fetch(stretch_blocks);
@@ -131,8 +147,15 @@ impl<P: Peers> Execution<'_, P> {
 type Share = (GroupId, Vec<Seq>);
 
 impl<P: Peers> Site<'_, P> {
-    /// Fetches some seqs of a list of so many postings, in ranges side by side.
-    async fn fetch(&self, list: &List, seqs: &Range<Seq>, postings: u64) -> Result<Vec<Vec<Share>>, Error> {
+    /// Fetches some seqs of a list of so many postings, in ranges side by side. If that is only a guess, and they take more than
+    /// one round, it gives `None`.
+    async fn fetch(
+        &self,
+        list: &List,
+        seqs: Range<Seq>,
+        postings: u64,
+        is_guess: bool,
+    ) -> Result<Option<Vec<Vec<Share>>>, Error> {
         let groups = list.place.groups();
         let usual = self.pass.limits.chunk_postings.max(1);
         let ranges = postings.div_ceil(u64::from(usual) * groups.len().max(1) as u64).clamp(1, 16);
@@ -145,14 +168,17 @@ impl<P: Peers> Site<'_, P> {
                 let (postings, end) = self.postings_in(group, &list.terms[0], &seqs, usual.saturating_mul(2)).await?;
                 seqs.start = Some(end).filter(|&end| end > seqs.start).ok_or_else(|| unexpected(group))?;
                 shares.push((group, postings));
+                if is_guess && !seqs.is_empty() {
+                    return Ok(None);
+                }
             }
-            Ok(shares)
+            Ok::<_, Error>(Some(shares))
         };
         let mut steps = Vec::new();
         for group in groups {
             (0..ranges).for_each(|range| steps.push(whole_range(group, cut(range)..cut(range + 1))));
         }
-        try_join_all(steps).await
+        Ok(try_join_all(steps).await?.into_iter().collect())
     }
 
     /// A group's first postings of a term in a range, up to about so many, and the seq below which it has no others.

@@ -235,6 +235,10 @@ impl<'a, P: Peers> Execution<'a, P> {
                 (sampled, counted) = (1 + (open_share * done as f64) as usize, self.counters.total.count());
                 match_rate = (at_least_expected(counted) / sampled as f64).min(1.0);
             }
+            if is_sample_full && self.uncounted > 0 && self.results.cost.rounds == 0 && self.stretches.is_none() {
+                let is_fetched = self.fetch_short_lists(cursor, 0).await?;
+                Shortcut::FetchedAtOnce.note_if(|| is_fetched);
+            }
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
             let must_wait = is_sample_full || samples == 0 && self.should_sample_first(cursor);
             let ranks = !is_ranked && was_weighed && !must_wait;

@@ -203,6 +203,11 @@ impl<'t> Presence<'t> {
         self.fetched.extend(fetched.map(|fetched| (test, Arc::new(fetched))));
     }
 
+    /// Takes over what another has fetched of a test's list.
+    pub fn share_fetched(&mut self, test: usize, other: &Presence) {
+        self.fetched.extend(other.fetched.iter().filter(|(of, _)| *of == test).cloned());
+    }
+
     /// Whether it can be asked about all of a part's postings that were alive at an earlier epoch.
     pub fn knows_the_living_of(&self, epoch: Epoch, part: Part) -> bool {
         let mut copies = self.tests.iter().filter_map(|test| test.cached.as_ref());

@@ -125,6 +125,20 @@ fn a_hot_filter_stops_driving_and_its_copy_leads_a_far_longer_list() {
 }
 
 #[test]
+fn a_count_of_many_candidates_fetches_a_short_filter_in_its_first_round_unless_the_estimate_is_far_off() {
+    World::run(1, async |world| {
+        let cluster = start(&world).await;
+        let limits =
+            Limits { short_list: 64, probe_candidates: 100, filter_uses: u32::MAX, chunk_postings: 64, ..LIMITS };
+        assert!(moved(&cluster, limits, cluster.latest(), "rare", 2).await[0] > 0);
+        assert_eq!(moved(&cluster, limits, cluster.latest(), "rare", 1).await, [0]);
+        let long = Term::new(TAGS, b"new");
+        cluster.estimates.set(cluster.index.id, cluster.index.group_of(&long), &long, 10);
+        assert!(moved(&cluster, limits, cluster.latest(), "new", 1).await[0] > 0);
+    });
+}
+
+#[test]
 fn a_full_cache_gives_way_only_to_a_filter_that_is_used_far_more() {
     World::run(1, async |world| {
         let mut cluster = start(&world).await;

@@ -345,6 +345,7 @@ impl<G: Groups> Sweeps<'_, G> {
                 is_in_signature: false,
                 weights: Default::default(),
                 phrase: Default::default(),
+                estimate: Default::default(),
             }
         };
         Pass {
