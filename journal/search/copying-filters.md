@@ -2,6 +2,8 @@
 
 > **In short.** A node keeps a bitmap of each keyword that its searches often filter on. A version never changes, so the copy never has to be
 > invalidated.
+>
+> **Since then.** A round of probes earns a quarter of a chunk, and a copy [follows each epoch](two-round-trips.md#the-flash-sale).
 
 **The problem.** A filter on a tag that has no [mark](cheaper-steps.md#marks) sends the driver's postings to the tag's group. At 100 million listings that made
 such a search three to four times as dear, and the two tags `vintage` and `handmade` were a sixth of all work. A mark has to be there before the documents are, or they must all be
