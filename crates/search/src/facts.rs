@@ -34,8 +34,11 @@ impl Layout {
         let bytes = class.to_le_bytes();
         let frequency = |list| self.lists.binary_search(&list).map_or(0, |place| bytes[place]);
         let length = |field| self.fields.binary_search(&field).map_or(0, |place| bytes[self.lists.len() + place]);
-        let own = score.given(&|list| Some(frequency(list) > 0));
-        own.bound(&|term| term.score(frequency(term.list).into(), term.norm(length(term.field).into())))
+        let decided = has_conditions(score).then(|| score.given(&|list| Some(frequency(list) > 0)));
+        decided.as_ref().unwrap_or(score).bound(&|term| match frequency(term.list) {
+            0 => 0.0,
+            times => term.score(times.into(), term.norm(length(term.field).into())),
+        })
     }
 }
 
@@ -55,6 +58,13 @@ fn goes_by_facts(score: &Score) -> bool {
         Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(goes_by_facts),
         Score::When(condition, inner) => names_only_lists(condition) && goes_by_facts(inner),
         _ => false,
+    }
+}
+
+fn has_conditions(score: &Score) -> bool {
+    match score {
+        Score::Sum(parts) | Score::Best(parts, _) => parts.iter().any(has_conditions),
+        _ => matches!(score, Score::When(..)),
     }
 }
 

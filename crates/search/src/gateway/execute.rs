@@ -56,8 +56,10 @@ impl<G: Groups> Searcher<'_, G> {
                 Ok(weighed) => weighed,
                 Err(outcome) => return Ok(Some(outcome)),
             };
-            later_plan = plan.for_weighed(&weighed);
-            plan = &later_plan;
+            if stages.len() > 0 {
+                later_plan = plan.for_weighed(&weighed);
+                plan = &later_plan;
+            }
         }
         for drivers in stages {
             let passes = progress.passes(plan, drivers)?;

@@ -274,10 +274,10 @@ impl<'a, G: Groups> Searcher<'a, G> {
         // search is then planned again. Each list can be declined only once, since it has then been measured.
         let mut may_presume = true;
         loop {
-            self.measure_if_needed(&mut query, search, may_presume).await?;
+            let presumed = self.measure_if_needed(&mut query, search, may_presume).await?;
             let mut plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
             plan.tells_lengths = self.groups.cluster_version() >= ClusterVersion::V10;
-            plan.presume(may_presume.then(|| self.presume(&query, search, &plan.drivers)).flatten());
+            plan.presume(presumed);
             let outcome = self.execute(&plan).await;
             self.groups.note_plan(&plan);
             match outcome? {

@@ -2,6 +2,7 @@
 
 use super::compile::{Compiled, CompiledList};
 use super::plan::is_exhaustive;
+use super::presumed::Presumed;
 use super::{Groups, Searcher};
 use crate::condition::{Condition, ListId};
 use crate::facts;
@@ -16,17 +17,19 @@ const MAX_NOTED_LISTS: usize = 32;
 
 impl<G: Groups> Searcher<'_, G> {
     /// Mostly nothing is needed: drivers are chosen by estimates, and weights are presumed, or fetched by a single pass with its probes.
+    /// Gives what is presumed.
     pub(super) async fn measure_if_needed(
         &self,
         query: &mut Compiled,
         search: &Search,
         may_presume: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Presumed>, Error> {
         let limits = self.groups.limits();
         let driver_set = query.drivers(search, limits).lists;
         let is_one_pass = matches!(driver_set[..], [driver] if query.list(driver).place.whole().is_some());
         let can_wait = is_one_pass && !is_exhaustive(search) || query.is_weighed_on_the_spot(&driver_set);
-        let needs_weights = !(can_wait || may_presume && self.presume(query, search, &driver_set).is_some());
+        let presumed = may_presume.then(|| self.presume(query, search, &driver_set)).flatten();
+        let needs_weights = !can_wait && presumed.is_none();
 
         let mut unknown = query.driving_lists();
         let has_choice = unknown.len() > driver_set.len() || !query.are_disjoint(&driver_set) && is_exhaustive(search);
@@ -43,8 +46,9 @@ impl<G: Groups> Searcher<'_, G> {
         if needs_weights || has_choice && is_guess && !has_short_driver_set() {
             query.score.for_each_term(&mut |term| unknown.extend(term.mean_length.is_none().then_some(term.list)));
             self.measure(query, unknown).await?;
+            return Ok(None);
         }
-        Ok(())
+        Ok(presumed)
     }
 
     /// Takes one step to each group of some lists.

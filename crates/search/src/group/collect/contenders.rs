@@ -11,6 +11,7 @@ use crate::score::{Bm25, Score};
 use crate::step::Presumption;
 use epochal_model::{Seq, SortMode, Term, number};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 /// Of the highest possible score. It covers the rounding of every term, under both weights.
 const ROUNDING: f64 = 1e-5;
@@ -48,7 +49,7 @@ pub struct Contenders {
 #[derive(Default)]
 struct Class {
     /// What breaks their ties.
-    members: Vec<Seq>,
+    members: SmallVec<[Seq; 8]>,
     /// A page's worth have this or more.
     floor: Seq,
 }
@@ -116,9 +117,13 @@ impl Contenders {
     /// Makes every floor as high as it can be.
     pub fn settle(&mut self) {
         self.classes.values_mut().for_each(|class| class.raise_floor(self.depth));
+        self.is_any_full = self.classes.values().any(|class| class.floor > 0);
     }
 
     pub fn are_above_floors(&self, classes: &[u128], tie_breakers: impl Iterator<Item = Seq>) -> Values<bool> {
+        if !self.is_any_full {
+            return Values::Same(true);
+        }
         // Most are of the same class as the one before.
         let mut last = None;
         let is_above = |(class, seq): (&u128, Seq)| {
