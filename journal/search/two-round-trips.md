@@ -40,7 +40,7 @@ Members of a class tie under any weights, so a pass keeps only the newest pagefu
 | That, and a tag's first round also nominates 16 for each hit | 88.7% | 96.6% | 99.9% | 593 | 1,364 |
 | That, with a first sample for a match rate of 0.3 in place of 0.55 | 88.7% | 97.8% | 99.9% | 604 | 1,297 |
 
-A search without matches now asks for its statistics too, which it did not. Scores with functions, phrases or synonyms, and pages after `search_after`, still wait for theirs.
+A search without matches now asks for its statistics too, which it did not. In `costs --test counts`, a search went from 271 allocations to 284, and from 976 bytes between nodes to 1,017, over these and other changes of the same days. Scores with functions, phrases or synonyms, and pages after `search_after`, still wait for theirs.
 
 **Wrong guess:** that one slack would do. In a small index, a word of 50 documents changes by more than 3% between two searches, and one scored search in thirty was run twice. So the slack grows as the rarest word's length falls, and a pass that does not fill its page needs none.
 
