@@ -1,7 +1,8 @@
 # A search in two round trips
 
 > **In short.** Scored searches presume their weights, gateways share the lengths of lists, and the copy of a filter follows each epoch. With warm caches, 89% of the main job's searches then take
-> one step and the fetch, against 68%, and 99.6% at most four trips. That is at 40 million listings. **Tags of a topic keep it below nine in ten, and a search's CPU did not fall.**
+> one step and the fetch, against 68%, and 99.6% at most four trips. That is at 40 million listings. A cluster at 400 million had 88.4% within two, and 98.9% within four.
+> **Tags of a topic keep it below nine in ten, and a search's CPU did not fall.**
 
 **The problem.** Between machines each round trip in a row added about 20 ms to the p99, and four in five slow searches had probed. A flash sale refused a fifth of the searches.
 
@@ -63,6 +64,18 @@ A node had a copy of the tag's list within a second. But its newest end was fetc
 - A segment in which the copy of a required list has nothing is left out, and a sparse copy leads the scan.
 - A filter that is in a sixteenth of a gateway's searches no longer drives. While the tag's list was short, every search for a common word went to its one group.
 
+Six nodes with 200,000 listings took 1,000 searches a second, 60% of them with the sale's tag, beside 1,400 edits. Some 200 further searches with the tag were profiled in 20 s, once for each build, on an overloaded machine.
+The last of the three changes was not yet in. 200 answers of each run were compared with the oracle, and were right.
+
+| From the fifth second on, by five seconds | Before | After |
+| --- | --: | --: |
+| Searches that probed | 65 to 78% | 18 to 32% |
+| Candidates that a search moved | 15 to 73 | 1 |
+| Postings that it scanned | 1,600 to 6,000 | 270 to 760 |
+
+**So probes are not gone.** The first search of an epoch that meets a new version still takes a round, and so do those that come before its answer. A node had only about five such searches in an epoch there. At the peak it has 13,
+and an epoch is a far smaller share of the listings. The tag was also split over some 19 shards, so that each such round goes to most groups.
+
 A mark that holds only from some seq on, beside a copy for the older versions, would spare even the first search of each epoch. It needs a proposal, a rule for feeds and bits that are never used again, so it was not built.
 
 ## A topic's tag
@@ -75,6 +88,7 @@ A count that goes far, as for a facet or to 10,000, now fetches the tag's list a
 
 ## What to do next
 
-1. Read the histogram of a run at 400 million. One group of that size did not finish loading in the 8 minutes that a quiet machine was lent for, so nothing here was measured at true size.
+1. Count the causes at 400 million, with `search_cost --each`. One group of that size did not finish loading in 8 minutes on 32 cores. The cluster's figures above are of 40 s of the peak, without the early fetch,
+   and include searches without hits, which fetch nothing. A search there took the nodes 3.1 ms of CPU, where the aim is 1.5.
 2. Let the gateway cut ranges itself, from cuts that earlier passes have told it. That is the largest cause left beside tags, by reckoning.
 3. The CPU of a pass is flat: no function has over 5%, and most of it is cache misses. Keeping each long list's best few hundred postings for an order, as tallies keep its counts, is the one idea left that skips work.
