@@ -23,6 +23,8 @@ use std::time::Duration;
 
 /// A larger body is applied in instalments.
 const MAX_BYTES_OF_AN_ATOMIC_BULK: usize = 10 << 20;
+/// Instalments give way to edits, so each of their bytes lengthens the default timeout so many times as much.
+const SLOWNESS_OF_INSTALMENTS: usize = 4;
 /// So much of the timeout is kept back for writing each.
 const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
 
@@ -114,7 +116,7 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
             "only a bulk of up to 10 MB can be [atomic]; fill a new index and move an alias",
         ));
     }
-    request.deadline.allow_for(request.body.len());
+    request.deadline.allow_for(request.body.len() * if is_large { SLOWNESS_OF_INSTALMENTS } else { 1 });
     let key = in_proportion_to(request.body.len(), || {
         request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &meaning_of(&shared), &request.body])
     });
