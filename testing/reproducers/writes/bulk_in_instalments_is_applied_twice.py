@@ -24,7 +24,7 @@ def bulk(round, items=ITEMS):
 def body(c):
     c.must("PUT", "/stock?timeout=30s", {"mappings": {"dynamic": False, "properties": {"n": {"type": "long"}}}})
     small = c.must("POST", "/stock/_bulk?atomic=true&timeout=30s", bulk("small", 5000))
-    assert {next(iter(item.values()))["_epoch"] for item in small["items"]} == {small["epoch"]}
+    assert len({next(iter(item.values()))["_epoch"] for item in small["items"]}) == 1 and "epoch" not in small
     assert c.ask("POST", "/stock/_bulk?atomic=true", bulk("large"))[0] == 413
     unknown = []
 

@@ -8,7 +8,7 @@ mod shown;
 pub use item::{Verb, VersionType};
 
 use crate::documents::PRIMARY_TERM;
-use crate::reply::Reply;
+use crate::reply::{Reply, needs_bare_errors};
 use crate::request::Request;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
@@ -144,9 +144,13 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let bytes = (outcomes.len() + 1) * RESULT_BYTES;
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
-    let epoch = outcomes.iter().map(|outcome| outcome.epoch).max().unwrap_or_default();
     emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors));
-    emit!(&mut out, r#","epoch":"#, epoch.0, r#","items":["#);
+    // Java's high-level client fails on any member that it does not know.
+    if is_large && !needs_bare_errors(request.headers) {
+        let epoch = outcomes.iter().map(|outcome| outcome.epoch).max().unwrap_or_default();
+        emit!(&mut out, r#","epoch":"#, epoch.0);
+    }
+    emit!(&mut out, r#","items":["#);
     in_proportion_to(bytes, || {
         separated(&mut out, labels.iter().zip(outcomes), |out, ((verb, index), outcome)| {
             write_item(out, verb, index, outcome, copies, is_forced);
