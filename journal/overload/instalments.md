@@ -30,6 +30,12 @@ To know whether an instalment brings a field takes a look at its documents. A se
 
 **The grants for 100 MB were not deleted.** Version 9 needs them, and so does an instalment that is large because all of its items have one id.
 
+## Time
+
+- **A bulk gives way, so it needs longer.** Beside 50 small writes a second on four busy cores, one of 99 MB ran out of its default 28 s, twice. In one epoch it had taken 6 s, and held the writes up for 3 to 4. Its default now has a second for each MB.
+- **An instalment's time goes by its place in the queue.** One quick instalment once let eight more go just before the deadline, which made a 500 of what could have been a 429 for each item.
+- **Only a large bulk's answer has an `epoch`.** Java's high-level client fails on a member that it does not know.
+
 ## A new document
 
 `costliest_document_holds_up_writes.py` finds nearly the largest document of each shape that is accepted, and patches it beside another writer. These are the longest waits, on four cores of a busy machine, once each.

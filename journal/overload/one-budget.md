@@ -64,7 +64,19 @@ So the leader gives bulks a ration, and refuses the rest at once with a 429. Req
 
 ## Epochs of 70 ms
 
-From 50 nodes on, a busy cluster pauses for 70 ms, unless that and an epoch's mean transit would pass 200. [The earlier runs at 400 million](../scale/settings-between-machines.md#the-effects-at-400-million) had 11% off the searches' p99 by longer epochs, and 3% on the edits'.
+From 50 nodes on, a busy cluster pauses for 70 ms, unless that and an epoch's mean transit would pass 140. [The earlier runs at 400 million](../scale/settings-between-machines.md#the-effects-at-400-million) had 11% off the searches' p99 by longer epochs, and 3% on the edits'.
+The bound was first 200. With it, edits at 400 million on 255 cores took 194 ms, and 280 to 330 at p99, which misses their limit. **The new bound has not been run.** It only gives back the ordinary pause, which is 50 to 70 ms at that size.
+
+## A load of an idle cluster
+
+Three nodes and the referee shared four cores of a busy machine, and loaded 300,000 listings with 16 clients. The builds took turns, twice each. The cells have listings a second.
+
+| Bulks of | Before | After (7e58044e, which has other changes too) |
+| --: | --- | --- |
+| 250 | 12,100 and 18,600 | 17,000 and 16,400 |
+| 2,000 | 15,000 and 10,600 | 29,300 and 30,000 |
+
+At 400 million, with bulks of 250, the load took 1,500 s where it had taken 1,366. That has not been traced.
 
 ## What to do next
 
