@@ -22,6 +22,10 @@ pub trait Source {
     fn offsets(&self) -> impl Iterator<Item = u64>;
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn>;
+    /// Whether searches are known to read a column.
+    fn is_searched(&self, _key: ColumnKey) -> bool {
+        false
+    }
     fn has_blobs(&self) -> bool;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
     /// Its rows, if their blobs are stored with this codebook.

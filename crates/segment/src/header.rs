@@ -10,7 +10,7 @@ use super::ranks::Ranks;
 use super::rows::{Covering, Field, Footer, Layout, Overflow};
 use super::rows_writer::{SAMPLED_VALUES, choose_for_lists, greatest_common_divisor};
 use super::sorted_run::Header;
-use super::{Breaks, Cells, Segment, SourceColumn, Style, covered};
+use super::{Breaks, Cells, Segment, Source, SourceColumn, Style, covered};
 use crate::RowId;
 use crate::column::{Bounds, ColumnKey};
 use crate::deletes::RowSet;
@@ -80,7 +80,8 @@ pub fn build_header(
         columns.push(layout);
     }
     let keys = Vec::from_iter(columns.iter().map(|layout| layout.key));
-    choose_for_lists(&mut columns, |place| sample(keys[place]), Format::V5);
+    let is_searched = |key| segments.iter().any(|(segment, _)| segment.is_searched(key));
+    choose_for_lists(&mut columns, |place| sample(keys[place]), is_searched, Format::V5);
 
     let covering = Covering {
         columns: covered::choose(columns.iter().filter(|_| style == Style::Full)),

@@ -66,6 +66,7 @@ mod rewinds;
 mod row_finder;
 mod rows;
 mod rows_writer;
+mod searched;
 mod sorted_run;
 mod stream;
 mod style;
@@ -97,6 +98,7 @@ pub use members::{Member, Members, Ordinals, Translation};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
 pub use rows::{Cells, Layout};
+pub use searched::SearchedColumns;
 pub use sorted_run::{Header, Located, RunCursor, Slab, SortedRun};
 pub use style::Style;
 pub use tallies::{Recalled, Tally};
@@ -140,6 +142,7 @@ pub struct Segment {
     pub vocabulary: OnceLock<Arc<Vocabulary>>,
     /// If this process has rewritten it without its lists, it lacks the rows that were dead at this epoch.
     pub whole_since: Epoch,
+    pub searched: SearchedColumns,
     weights: Weights,
 }
 
@@ -158,7 +161,8 @@ impl Segment {
         let live_docs = has_live_docs.then(|| LiveDocs::new(rows.seqs().start, rows.ranks(), &rows.file)).flatten();
         // A salvage merges nothing, and must not fail for damage that it can do without reading.
         let weights = if soundness == Soundness::InPart { Weights::default() } else { Weights::sample(&rows) };
-        Ok(Segment { id, rows, deletes, live_docs, vocabulary: OnceLock::new(), whole_since: Epoch(0), weights })
+        let (vocabulary, searched) = Default::default();
+        Ok(Segment { id, rows, deletes, live_docs, vocabulary, whole_since: Epoch(0), searched, weights })
     }
 
     /// About what share of its bytes are of these rows.
@@ -230,6 +234,10 @@ impl Source for Segment {
 
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn> {
         self.rows.column(key)
+    }
+
+    fn is_searched(&self, key: ColumnKey) -> bool {
+        matches!(key, ColumnKey::Keywords(column) if self.searched.contains(column))
     }
 
     fn has_blobs(&self) -> bool {

@@ -75,7 +75,8 @@ pub fn write<S: Source>(
     }
     let record_bytes = record_bits.div_ceil(8);
     let mut layouts = Vec::from_iter(columns.iter().map(|column| Layout { encoding: None, ..column.layout }));
-    choose_for_lists(&mut layouts, |place| columns[place].sample(&sampled), out.format);
+    let is_searched = |key| inputs.iter().any(|input| input.source.is_searched(key));
+    choose_for_lists(&mut layouts, |place| columns[place].sample(&sampled), is_searched, out.format);
     columns.iter_mut().zip(layouts).for_each(|(column, layout)| column.layout = layout);
     let layouts = columns.iter().map(|column| &column.layout);
     let packing = (style == Style::Lean).then(|| Packing::choose(layouts, record_bits, has_blobs));
@@ -128,7 +129,12 @@ pub fn write<S: Source>(
 }
 
 /// Chooses the columns that lists have bounds and codes for. `sample` gives some values of the one at a place.
-pub fn choose_for_lists(columns: &mut [Layout], sample: impl Fn(usize) -> Vec<i64>, format: Format) {
+pub fn choose_for_lists(
+    columns: &mut [Layout],
+    sample: impl Fn(usize) -> Vec<i64>,
+    is_searched: impl Fn(ColumnKey) -> bool,
+    format: Format,
+) {
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
         matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS, ColumnId::SEQ_NO].contains(id))
             && !matches!(key, ColumnKey::Numbers(id) if id.is_of_positions())
@@ -136,16 +142,23 @@ pub fn choose_for_lists(columns: &mut [Layout], sample: impl Fn(usize) -> Vec<i6
     };
     let bounded = columns.iter_mut().filter(|layout| worth_bounding(layout));
     bounded.take(MAX_BOUNDED_COLUMNS).for_each(|layout| layout.bounded = true);
-    choose_encodings(columns, sample, format);
+    choose_encodings(columns, sample, is_searched, format);
 }
 
-/// Gives the first few columns that searches could test by codes an encoding.
-fn choose_encodings(columns: &mut [Layout], sample: impl Fn(usize) -> Vec<i64>, format: Format) {
+/// Gives a few columns that searches could test by codes an encoding: those that they have read, and then the first.
+fn choose_encodings(
+    columns: &mut [Layout],
+    sample: impl Fn(usize) -> Vec<i64>,
+    is_searched: impl Fn(ColumnKey) -> bool,
+    format: Format,
+) {
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
     let mut small_left = if format >= Format::V4 { MAX_SPARE_SMALL_NUMBERS } else { 0 };
     let mut small_keywords_left = if format >= Format::V4 { MAX_SPARE_SMALL_KEYWORDS } else { 0 };
-    for (place, layout) in columns.iter_mut().enumerate().filter(|(_, layout)| layout.list().is_none()) {
+    let mut in_turn = Vec::from_iter(columns.iter_mut().enumerate().filter(|(_, layout)| layout.list().is_none()));
+    in_turn.sort_by_cached_key(|(_, layout)| !is_searched(layout.key));
+    for (place, layout) in in_turn {
         let Layout { key, bounds, bounded, divisor, .. } = *layout;
         let is_small = bounds.max.abs_diff(bounds.min) < u8::MAX.into();
         let left = match key {

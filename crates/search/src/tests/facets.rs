@@ -43,6 +43,40 @@ fn facets_over_common_words_are_exact_at_every_epoch() {
 }
 
 #[test]
+fn merges_give_codes_to_the_keywords_that_searches_read() {
+    const KEYWORDS: usize = 12;
+    World::run(0, async |world| {
+        let keywords = (1..=KEYWORDS).map(|number| field(number, Keyword, false, true));
+        let fields = [field(0, Text, true, false)].into_iter().chain(keywords).collect();
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 1, 16, 200_000).await;
+        let mut random = Random::new(0, 1);
+        let last = FieldId(KEYWORDS as u16);
+        let facet = TermsAggregation { field: last, size: 10, min_count: 1, order: BucketOrder::CountDescending };
+        let search = Search {
+            query: Query::Term(TITLE, WORDS[0].into()),
+            sort: vec![SortKey::new(SortBy::Score, true)],
+            after: None,
+            aggregations: vec![Aggregation::Terms(facet)],
+            ..search(&mut random)
+        };
+        let mut by_codes = Vec::new();
+        for round in 0..30 {
+            let listing = |number: usize| {
+                let keywords = (0..KEYWORDS).map(|_| vec![Value::Keyword(random.rng.u8(..5).to_string())]);
+                let fields = [vec![Value::Keyword(WORDS[0].into())]].into_iter().chain(keywords).collect();
+                (format!("{round} {number}"), Some(fields))
+            };
+            cluster.write(Vec::from_iter((0..600).map(listing)), false).await;
+            if round >= 8 {
+                let (_, traffic) = cluster.check(crate::Limits::NORMAL, cluster.latest(), &search).await;
+                by_codes.push(traffic.shortcuts.contains(&crate::shortcut::Shortcut::FacetsByCodes));
+            }
+        }
+        assert!(!by_codes[0] && by_codes[by_codes.len() - 1], "{by_codes:?}");
+    });
+}
+
+#[test]
 fn a_search_can_be_stopped_between_two_merges_of_many_buckets() {
     World::run(0, async |world| {
         let fields = vec![field(0, Text, true, false), field(1, Keyword, false, true)];

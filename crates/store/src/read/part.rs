@@ -142,6 +142,12 @@ impl<'a> Part<'a> {
 
     /// A column of keywords, unless no row here has any in it.
     pub fn keywords(&self, column: ColumnId) -> Option<Keywords<'a>> {
+        // A merge asks all of its segments, so one of a run's will do.
+        match self.kind {
+            Kind::Segment(segment, _) => segment.searched.add(column),
+            Kind::Segments(members) => members.all().last().into_iter().for_each(|it| it.segment.searched.add(column)),
+            Kind::Memtable(..) => {}
+        }
         Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
     }
 
