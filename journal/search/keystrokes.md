@@ -1,0 +1,52 @@
+# Keystrokes and phrases
+
+**Decided:** a prefix is first tried without its lists (`search/gateway/wide_ranges.rs`), and a phrase's words are measured once. Terms for `index_prefixes` are [a patch](index-prefixes.patch) that is not applied.
+
+## The problem
+
+A prefix has words in every group. So it was surveyed in all of them, and where its lists drove, each pass probed all the other groups. A keystroke took about 30 calls, and one over three texts 126.
+Nine of 40 of those got a 429, with no other client.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Put the words with the same first letters into one group | It would move every term of every index, and make the groups uneven. |
+| Index prefixes for everybody | Every word would have up to four more postings. It is left to `index_prefixes`. |
+| **A lone prefix: each group gives its newest documents** | Chosen. Every match scores the same, so the page is the newest. It takes 13 calls side by side. |
+| **In several texts: the gateway ranks the newest postings of each** | Chosen. A document's score follows from which of the texts have the prefix. |
+| **After words: read the best candidates of those, for a while** | Chosen. The reads are a *trial*, which ends as soon as its rate of success shows that it would take too long. |
+| **Then gather a short prefix's postings, and tell the passes** | Chosen. No pass needs to ask anybody. A long one is surveyed as before. |
+
+## Results
+
+One node with 13 groups, through HTTP, by the study's `measure.py`. The machine's load was over 100, so the same plain search took 0.5 to 2.9 ms from run to run. Trust the calls, and take the times as rough.
+The changes were measured together, and not each alone, but each row takes only one or two of them.
+
+| Kind | Listings | Calls before | After | CPU before, ms | After |
+| --- | --- | --: | --: | --: | --: |
+| Plain | 3 million | 1.7 | 1.7 | 0.80 | 0.75 |
+| A keystroke | 3 million | 29 | 11.5 | 10.4 | 2.7 to 4.0 |
+| of those, a lone prefix | 3 million | 28 | 13 | 10.7 | 2.9 |
+| of those, words and a prefix | 3 million | 32 | 9.8 | 9.6 | 3.4 |
+| A phrase boost | 3 million | 9.2 | 4.8 | 0.9 to 2.8 | 1.7 |
+| `bool_prefix` in three texts | 1 million, with descriptions | 126 | 38 to 45 | 122, and 9 of 40 refused | 19 to 47, and none of 200 refused |
+
+`differential` agreed with OpenSearch on 20,000 searches (seed 6304), before the sweeps of typos and the slabs had joined these changes.
+The referee's `kinds`, at 1 million listings, found every answer exact. Without edits and with them, a keystroke took 6.2 and 4.4 times a plain search's CPU, and a phrase boost 3.2 and 1.5 times.
+`index_phrases` took a phrase boost from 6.1 round trips to 3.0, for 12% more bytes in the groups. In a `search_as_you_type`, a keystroke takes 1.8 calls, and 1.2 times a plain search's work.
+
+None of this has been measured at 10 million listings, or at 2 million with descriptions. The aim of a tenth for `bool_prefix` is not met.
+
+## What to do first
+
+**Finish [the patch](index-prefixes.patch).** Until then `index_prefixes` buys no speed. The patch gives such a text a hidden multi-field of prefixes, in an index with version 10's rules of analysis.
+In a test build with 200,000 listings, a keystroke then took 2.6 calls for 9.1, and 1.3 to 1.7 times a plain search's CPU for 2.3 to 2.9. The referee found every answer exact.
+It was held back because it refuses to change the option of a mapped field, which users can do today, and which the shadow's `remap` does. In place of that refusal, `model/growth.rs` should
+add the multi-field only together with its text, and otherwise ignore it. Its test and pages must then say so. Its bytes have not been measured, so the changelog's line in it is a guess.
+
+**Reissued documents defeat the bound on ties.** Ties go by `_seq_no`, and all that a posting tells is that its `_seq_no` is at most its seq. A reissue gives old documents high seqs.
+If no edit has come since, the page lies behind all of those, and all their postings are gathered. That was seen after a load: four of 80 searches in three texts, all of two letters, took 150 to 200 ms.
+Two cures are open. `ranges_alone.rs` gathers eight times as much in each round, even if only its entrants were too few. And a group could tell the highest `_seq_no` of each part, and take its parts in that order.
+
+A phrase boost without positions still takes six round trips, for the weights, the candidates, the reads and the scores.
