@@ -35,13 +35,13 @@ def referee(*words):
 
 
 def stored() -> int:
-    """How many listings the index `feed` has, or has been given by a restore."""
+    """How many listings the indexes `feed*` have, or have been given by the restores that are under way."""
     restores = ask("GET", "/_tasks?actions=*restore&detailed&group_by=none")[1]["tasks"]
-    return sum(int(task["status"]["created"]) for task in restores) or int(ask("GET", "/feed/_count")[1].get("count", 0))
+    return sum(int(task["status"]["created"]) for task in restores) or int(ask("GET", "/feed*/_count")[1].get("count", 0))
 
 
 def beside_the_main_job(rate: str, feed: Callable[[], None]) -> bool:
-    """`feed` adds listings to the index `feed`, and is repeated. Only what it stores while the main job is measured counts."""
+    """`feed` adds listings to indexes `feed*`, and is repeated. Only what it stores while the main job is measured counts."""
     def keep_feeding() -> None:
         while not main_job.done():
             feed()
@@ -57,7 +57,7 @@ def beside_the_main_job(rate: str, feed: Callable[[], None]) -> bool:
         summary = json.loads(main_job.result())
         ask("POST", "/_tasks/_cancel?actions=*restore")
         feeding.result()
-    ask("DELETE", "/feed?timeout=60s")
+    ask("DELETE", "/feed*?timeout=60s")
     limits = {"searches": 50, "edits": 250}
     times = ", ".join("{} p50 {p50_ms:.0f} p99 {p99_ms:.0f} ms, {failed} failed".format(kind, **summary[kind]) for kind in limits)
     print(f"{sys.argv[1]}: {speed:.0f} listings a second beside {times}; {summary['verdict']}")
@@ -67,7 +67,7 @@ def beside_the_main_job(rate: str, feed: Callable[[], None]) -> bool:
 
 def streams(rate: str, items: str = "10000") -> bool:
     def feed() -> None:
-        referee("load", "--index", "feed", "--state", f"{DIR}/feed-state", "--replace", "--listings", FEED_LISTINGS, "--clients", 8, "--batch", items)
+        referee("load", "--index", f"feed-{time.time_ns()}", "--state", f"{DIR}/feed-state", "--replace", "--listings", FEED_LISTINGS, "--clients", 8, "--batch", items)
 
     return beside_the_main_job(rate, feed)
 
