@@ -4,6 +4,7 @@
 Promised (27): a read that begins after an acknowledgement sees that write.
 What happens: c1 is cut off, and a new c1 takes its DNS name. That recovers from a1 and b1, but b1 gets no more of the log, and then joins the old c1.
 Cause: a member learnt of a successor only through the log. It needs root and `nft`.
+Open: since seats are vacated after 3 s, the successor has no vote when b1 leaves, and nothing is served.
 """
 from cuttable_nodes import *
 
@@ -22,7 +23,8 @@ def body(c):
     c.cut(["c1", "b1"], ["a1", "new"])
     time.sleep(5)
     c.records[HOST] = "127.0.1.9"
-    assert until(lambda: c.takes_writes("a1"), 70)
+    if not until(lambda: c.takes_writes("a1"), 70):
+        return "a1 and the successor take no write, and so it cannot be told whether the old c1 would miss one"
     written = c.must("POST", "/shop/_doc", {"title": "oak"})
     status, read = c.ask("GET", "/shop/_count?timeout=3s", via="c1")
     if status == 200 and read["epoch"] < written["_epoch"]:

@@ -10,6 +10,7 @@ may be only cut off, and nodes never call a machine that they know to have been 
 Cause: `Config::takes_back` holds for the life of the process. `with_holders` in `consensus/inbox.rs` puts it in every report, and `recover` then
 never asks the log whether that machine has been replaced, even after the start for which the flag was given.
 Control (CONTROL=1): a1 is restarted without the flag before it hangs. b1 and c1 then wait for the spare.
+Open: no write is lost any more, but since a killed member's seat is vacated at once, nothing is served even when the spare is back.
 """
 from hand_started import *
 
