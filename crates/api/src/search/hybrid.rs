@@ -63,6 +63,7 @@ impl Fuser {
             (body.scrolls_after.is_some() || body.chooses_writes, "a scroll or a write by a query"),
             (body.slice.is_some(), "[slice]"),
             (body.explain, "[explain]"),
+            (body.min_score.is_some() && body.aggregations.is_some(), "both [min_score] and [aggs]"),
             (!body.rescore.is_empty(), "[rescore]"),
             (is_scored && body.among.is_some(), "several indexes"),
             (is_scored && !is_by_score, "a [sort] that does not begin with the best score, if scores are needed"),
