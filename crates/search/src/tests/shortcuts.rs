@@ -171,6 +171,20 @@ async fn check_plans(
             census.add(&counts, &cluster.check_against(&expected, limits, epoch, &counts).await);
         }
     }
+    // So do filters. A rare one that is taken for common is copied, and its copy lacks whole parts.
+    if search.from > 0 {
+        let rare = Query::Term(FieldId(1), format!("w{}", 3 * (census.searches % 8) + 10));
+        let (must, filter) = (vec![Query::Term(FieldId(0), "w1".into())], vec![rare.clone()]);
+        let filtered = Search { query: Query::Bool(Bool { must, filter, ..Bool::default() }), from: 0, ..search };
+        let expected = cluster.expected(epoch, &filtered);
+        for _ in 0..4 {
+            for (group, term) in terms_of(cluster, &rare) {
+                cluster.estimates.set(cluster.index.id, group, &term, 90_000);
+            }
+            let limits = Limits { short_list: 1, filter_uses: 1, chunk_postings: 300, ..Limits::NORMAL };
+            census.add(&filtered, &cluster.check_against(&expected, limits, epoch, &filtered).await);
+        }
+    }
     named.extend(own.into_iter().map(|(_, term)| term).filter(|term| term.field_and_value().is_some()));
 }
 
