@@ -9,7 +9,7 @@ use crate::Limits;
 use crate::shortcut::Shortcut;
 use crate::step::{Request, Step};
 use epochal_compat::ClusterVersion;
-use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, GroupId, Query, Schema, Search, SortBy, SortKey, Value};
+use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, GroupId, Query, Schema, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -95,8 +95,11 @@ fn check_history(seed: u64, ids: usize, searches: usize, taken: &mut BTreeMap<St
             }
             for _ in 0..searches {
                 let (epoch, wanted) = (random.pick(&cluster.readable_epochs()), search_with_typos(&mut random));
-                let limits =
-                    if random.rng.bool() { random.limits() } else { Limits { short_list: 300, ..Limits::NORMAL } };
+                let limits = if random.rng.bool() {
+                    random.limits()
+                } else {
+                    Limits { short_list: random.pick(&[20, 300]), ..Limits::NORMAL }
+                };
                 let (found, traffic) = cluster.check(limits, epoch, &wanted).await;
                 let has_walked =
                     traffic.steps.iter().any(|(_, Step(it))| matches!(it, Request::Expand(it) if it.near.is_some()));
@@ -213,5 +216,21 @@ fn typos_take_two_steps_for_each_group() {
             "{:?}",
             traffic.steps.len()
         );
+    });
+}
+
+#[test]
+fn a_group_with_more_than_its_share_of_the_nearest_words_is_asked_again() {
+    World::run(4, async |world| {
+        let mut cluster = cluster_of_titles(&world, 8, vec![title(["lumpy".into()])]).await;
+        let all = ('a'..='z').flat_map(|a| ('a'..='z').map(move |b| format!("{a}am{b}s")));
+        let is_in_the_first = |word: &String| cluster.index.group_of(&Term::new(TITLE, word.as_bytes())) == GroupId(0);
+        let words = Vec::from_iter(all.filter(|word| is_in_the_first(word) || word.starts_with('z')));
+        cluster.write(words.into_iter().map(|word| (word.clone(), title([word]))), false).await;
+        let wanted = Search { size: 50, ..by_score(Query::Fuzzy(typo("lamps", 2, 50))) };
+        let (found, traffic) = cluster.check(Limits::NORMAL, cluster.latest(), &wanted).await;
+        let asked =
+            traffic.steps.iter().filter(|(_, Step(it))| matches!(it, Request::Spell(it) if !it.typos.is_empty()));
+        assert_eq!((found.hits.len(), asked.count()), (50, 8 + 1));
     });
 }
