@@ -1,7 +1,7 @@
 # Prefixes, patterns and typos
 
 > **In short.** A wide prefix or pattern is one list in each group, which finds the terms and merges their postings itself. Words are sifted by a bitmap of their letters, and not by an automaton.
-> The rare words of a typo are scored whole, and take one pass for each group.
+> The rare words of a typo are scored whole, and take one pass for each group. Most typos now take [word lists and sweeps](word-lists-and-sweeps.md) instead.
 
 **The problem** had four parts. A keyword's prefix read every row. The gateway listed every term of a pattern, each step looked each up again, and `*en*` was refused for its 16,384 terms.
 Every group walked every dictionary for a typo. And each of a typo's 50 words was a pass that carried all the others.
