@@ -156,11 +156,12 @@ fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
 
 #[test]
 fn groups_that_can_hardly_keep_up_refuse_few_searches() {
-    let refused = overload_groups(SECOND / 100);
-    assert!((1..500).contains(&refused), "refused {refused}");
+    // The first is so near their capacity that they may refuse none.
+    let refused = [10, 14].map(|millis| overload_groups(SECOND * millis / 1000));
+    assert!(refused[0] < 500 && (1..500).contains(&refused[1]), "refused {refused:?}");
 }
 
-/// Three replicas begin to refuse searches when a step takes between 8 and 9 ms.
+/// Three replicas begin to refuse searches when a step takes about 12 ms, and two at about 8.
 fn assert_a_frozen_group_costs_no_search(step: Duration) {
     Simulation::run(0, Shape::new(["g c d t"; 3]), async |simulation @ Simulation { cluster, .. }| {
         simulation.expect_overload();
@@ -177,13 +178,14 @@ fn assert_a_frozen_group_costs_no_search(step: Duration) {
 #[test]
 fn groups_that_are_half_idle_refuse_no_search_while_one_is_frozen() {
     assert_a_frozen_group_costs_no_search(SECOND * 4 / 1000);
+    assert_a_frozen_group_costs_no_search(SECOND * 6 / 1000);
 }
 
 /// journal/bugs/v8-failures-under-load-that-were-run-again.md says why this is open.
 #[test]
 #[should_panic(expected = "beside the frozen node")]
 fn nor_do_busier_ones() {
-    assert_a_frozen_group_costs_no_search(SECOND * 7 / 1000);
+    assert_a_frozen_group_costs_no_search(SECOND * 9 / 1000);
 }
 
 #[test]
