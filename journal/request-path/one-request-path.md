@@ -23,6 +23,16 @@ Runs at 24,000 and 27,000 a second were overloads, and say nothing.
 **The choice.** An explicit setting would have kept two paths to test, for one or two percent. So it is gone:
 
 - Connections write at once, steps are spread wherever there are several workers, and routing is the same everywhere.
-- Waves are at most 3 ms apart. That is between the two old bounds, and was not measured by itself.
+- Waves are at most 3 ms apart. That is between the two old bounds.
 - The shorter epochs are gone. They [cost searches a tenth of their p99 at 400 million listings](../scale/settings-between-machines.md#the-effects-at-400-million).
 - Only speculation has a real price, so it goes by a fact: a gateway does not speculate if all three members are on its own machine.
+
+**Near the capacity.** The programs from before and after this change and [the next](the-rig-and-the-tail.md) took turns at 17,000 a second, in the same layout. The later one also had a few minutes' other changes.
+
+| Three runs each | Search p50, ms | p99 | Edit p99 | The nodes' cores |
+| --- | --- | --- | --- | --- |
+| Before | 11.5, 16.3, 9.7 | 39, 56, 27 | 135, 204, 103 | 22.8, 22.9, 22.9 |
+| After | 11.2, 10.4, 10.0 | 32, 34, 28 | 115, 146, 105 | 23.3, 23.2, 23.5 |
+| After, with waves 5 ms apart | 11.3, 11.3, 10.9 | 37, 29, 29 | 119, 102, 105 | 22.9, 23.0, 23.3 |
+
+So it costs 2% of the CPU there, over half of it for the closer waves, and the times are no worse. The capacity itself was not searched for.

@@ -36,7 +36,10 @@ A thread cannot leave `SCHED_IDLE` without a privilege, and on a full machine it
 | **Give it up, and begin again niced** | Built. It is given up once it has waited 5 s more than three times what it has run, so little is lost. The node's merges are then niced for 30 s. |
 
 A table that has four segments too many is merged niced from the start. No merge rests any more. Its rests took the store's lock every millisecond, which a thread that is put off its core at any moment must not do.
-It can still hold a lock of the kernel's or of the writeback queue for a moment; that was not seen to matter, and was not looked for either.
+It can still hold a lock of the kernel's or of the writeback queue for a moment.
+
+One real node shared two cores with three processes that never rest, and took 4,000 edits a second for 65 s. Three merges were starved and began again, no request failed, and the verdict was `ok`.
+The longest gap between acknowledgements was 489 ms, and whether a merge had a part in it is not known.
 
 ## Hedging and routing
 
@@ -78,8 +81,8 @@ These are percentages. **An effect of under twice the error may be chance, and t
 | The estimate of its excess delay | -2 | -7 | +4 | -0.9 | Kept for a node whose network is slow, which only the simulation has |
 | Ranges on other replicas | +6 | +17 | 0 | -0.8 | Kept |
 | The ranges' later start | +4 | +13 | +4 | +0.9 | Kept, on weak evidence |
-| Declining | +2 | -5 | -5 | -1.7 | Gains nothing here; see below |
-| Early copies of steps | 0 | **-19** | -6 | **-6.5** | Costs more than it gains here; see below |
+| Declining | +2 | -5 | -5 | -1.7 | Gains nothing, here or in that closer look |
+| Early copies of steps | 0 | **-19** | -6 | **-6.5** | Kept. [A closer look](#a-closer-look-at-copies) did not bear this out |
 | Early copies of fetches | -4 | -6 | -4 | -0.9 | Kept, since a story of the simulation needs them |
 | Spreading steps over workers | +3 | +7 | -4 | -1.8 | Kept |
 | Speculation | **+18** | -8 | -5 | **-6.6** | Kept. Half of the time it lacked the notice, which makes it dear |
@@ -96,6 +99,22 @@ These are percentages. **An effect of under twice the error may be chance, and t
 | With a yield at every pause | +5 | **+19** | -2 | **+4.4** | Not taken |
 
 Haste, the two relays and a node's calls to itself had no trial: the rig does not bring the first three into play.
+
+## A closer look at copies
+
+These are plain variants, with all else on, at 3,500 a second with idle merges. Each cell is three slots: the p99 in ms, and the copies' share in percent.
+
+| | Stalls | Stalls again | A frozen node |
+| --- | --- | --- | --- |
+| As built | 29.3; 4.5 | 26.7; 5.8 | 42.5; 4.5 |
+| No early copies of steps | 33.1; 3.7 | 29.0; 1.4 | 40.6; 2.4 |
+| **Copies only to a replica whose line is under 0.3 ms, not 3** | 26.2; 4.0 | 24.3; 4.2 | 34.4; 2.9 |
+| One step in 50 is late, not one in 20 | 28.5; 3.5 | 29.2; 2.7 | 38.0; 4.5 |
+| Both | 29.7; 1.8 | 30.0; 3.2 | 32.0; 3.5 |
+| No declining | 27.7; 5.2 | 27.2; 6.0 | 39.4; 3.7 |
+
+The third row was better all three times, though within the spread of the slots. It came too late to be tested with the rest, and is `calm-copies` in [the trial build](trials-without.patch).
+Without declining, the simulation's `overload`, `tail`, `probes` and `waves` stories came out as they did with it.
 
 ## What lost
 
@@ -115,6 +134,10 @@ The larger slowdown may only have pushed its backlog into the next slot. In an o
 
 **Staggering merges by zone** gave 22.8 ms against 24.9, while the merges got a third of the work done. So it was not built. It might still help where merges page, which the rig does not show.
 
+**Two stories of `overload.rs` ended up on an edge,** since fewer searches are refused: one wanted at least one refusal with steps of 10 ms, and one was expected to fail at 7 ms beside a frozen node.
+Each passed or failed by the build. The first keeps its load and its ceiling, and has a second load of 14 ms for the floor. The second is now at 9 ms, and the story that must pass has 6 ms beside its 4.
+Over four to six seeds, no search was refused at 10 ms, and 38 to 201 at 14. Beside a frozen node none was at 6 or 7 ms, and at 9 over 300 were in half of the seeds, the story's among them.
+
 ## A gateway that stalls
 
 It goes by how late a timer wakes it, and not by its searches' times, since those say nothing once the balancer has left it. With one of three gateways stopped for 20 ms in every 100, HAProxy left it within 3 s
@@ -122,9 +145,9 @@ and came back 7 s after the stalls had ended (`haproxy_keeps_a_stalling_gateway.
 
 ## What to do next
 
-1. **Send early copies of steps only while the whole group is calm.** They cost more than they gain on busy machines, as they did at 400 million, and the simulation's stalls need them. A copy goes to any replica whose line is under 3 ms,
-   and one that is seldom called counts as having none. Try half a millisecond, and the mean line of all nodes for one that is unknown.
-2. **Delete declining,** if `overload.rs` passes without. The estimate of lines seems to have taken over its work.
+1. **Take `calm-copies`,** and run the simulation on it.
+2. **Delete declining,** and run the whole simulation and the fault table. The estimate of lines seems to have taken over its work.
 3. Try the slowdown of 16 in slots of 10 s.
-4. Run `--layout shared` at about 18,000 a second, on the old program and the new. Nothing here was timed near a shared machine's capacity.
+4. **Find out whether merges without rests can hold up edits.** At 400 million listings, a minute after a restart and beside the load's merges, edits took 3 s each for 40 s. Nothing shows the cause yet.
+   Look for "too few spare cores" in the nodes' logs, and at the disks of the document nodes, whose merges used to rest for three quarters of their time.
 5. Idle replicas and empty epochs are as dear as they were. A group repeats its report every 500 ms, and logs and syncs every epoch.

@@ -14,7 +14,7 @@ pub mod hedging {
     pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
     pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(50);
     /// About one fetch in so many is late enough for a second copy, and one step in so many.
-    /// On busy machines the copies of steps cost more than they gain. See journal/request-path/the-rig-and-the-tail.md.
+    /// journal/request-path/the-rig-and-the-tail.md has trials of others.
     pub const LATE_FETCHES_ONE_IN: u32 = 12;
     pub const LATE_STEPS_ONE_IN: u32 = 20;
     /// Timers are no finer than half of this.
