@@ -94,3 +94,11 @@ A cluster of three nodes and four groups, on the same cores, was loaded with tho
 
 **That is about eight times the prototype's time for each code.** Only a sixth of it is the arithmetic. The rest is the ordinary pass, which copies and verifies the codes, reads every posting's seq,
 and asks whether each is alive before it looks at any bound. In the narrowest searches, the largest part is decompressing vectors, which hardly shrink. Neither has been tuned.
+
+## What is left
+
+1. Find why the salvage of two copies with damaged vectors [sometimes differs](../../docs/open-bugs.md#reproduced). Its test passed three times before large merges wrote runs, and then failed in three runs of four.
+2. Build the codebook, without which no index of millions can be searched.
+3. Tune the scan: test a bound before a posting's life, and store vectors uncompressed.
+4. Time the main job with and without this work. Only its counts of allocations, calls and bytes were compared.
+5. Add radial searches, and vectors in nested objects.
