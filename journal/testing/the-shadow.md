@@ -24,6 +24,7 @@ The check of promises has an oracle in Python, which is too slow for the 100,000
 | Other | The retry of an unfinished bulk made a deleted index again, with a part of its items. | By hand | Fixed |
 | Other | An unkeyed bulk's unknown outcome advised a retry, which stores its first part twice. | By hand | Fixed |
 | Other | An update with the same vector, spelt otherwise, was no `noop`. | By hand | Fixed |
+| Other | During an upgrade, the keyed retry of any bulk differed from its first answer by a new field. | The check of promises, after a client had broken on that field | Fixed for bulks of up to 10 MB |
 | Other | A damaged replica of another history lent its log unchecked. | By reading | Fixed |
 
 **Both of the shadow's finds lay between two changes that had landed minutes apart.** So run it after each landing, and not only before a release.
@@ -52,7 +53,7 @@ Of the 79 reproducers of `consensus` and `operations`, 75 held on `401b7695`. Tw
 
 ## What to do first
 
-1. Run `testing/all` on a quiet machine. The slow reproducers of `writes`, `backups`, `overload` and `search` have not been run on these changes, nor have the second checker, `--speculate` and either self-test.
+1. Run `testing/all` on a quiet machine. The slow reproducers of `writes`, `backups`, `overload` and `search` have not been run on these changes, nor have a whole upgrade under the check of promises, the second checker, `--speculate` and either self-test.
 2. Run the shadow with `--gaps 40`, which is written and untried, and give it `hybrid` and limited keys.
 3. Try runs and slabs on a full disk and through true power cuts, on real processes.
 4. No record judges draining behind a balancer. The witness's largest bulk is now 10 MB, and the largest that meets faults is the 30 MB of the check of promises.
