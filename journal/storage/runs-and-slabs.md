@@ -64,7 +64,18 @@ Ranks now have one count for each line of the file, which makes 1.14 bits for a 
 
 ## What it does
 
-These are single runs on a crowded machine, so they give counts and no times. The figures are of the second half of `search_cost --listings 10000000 --edits 10000000 --edit-rate 1500 --tight --memory 0.65`.
+On 32 quiet cores, by turns with the commit before, `search_cost --listings 10000000 --tight --memory 0.65 --edit-rate 1500 --edits 50000 --searches 1000 --threads 4 --seqs N` gave these medians and ranges of three runs:
+
+| Age | A search's CPU in µs, before | With runs and slabs | Files and heap in bytes a listing, before | With runs and slabs |
+| --- | --: | --: | --: | --: |
+| Fresh | 507 (497-516) | 401 (387-401) | 596 + 12.5 | 545 + 8.7 |
+| 7.5 seqs for a listing | 542 (538-559) | 426 (425-441) | 597 + 46.9 | 577 + 22.7 |
+| 75 | 594 (577-607) | 421 (406-435) | 603 + 40.1 | 589 + 20.0 |
+
+So searches take a fifth less, and an aged group 7% less room. But it is 8.3% larger than a fresh one and its searches take 6% more, where the aims were 7% and 5%. The earlier layout's fresh load had 9% of garbage here, and
+the others 3 to 6%, which hides some of its ageing. Each whole run of the three took 22 s more CPU than before, outside the searches. That may be merging after the stores are opened, and has not been traced.
+
+The next are single runs on a crowded machine, so they give counts and no times. The figures are of the second half of `search_cost --listings 10000000 --edits 10000000 --edit-rate 1500 --tight --memory 0.65`.
 
 | | Versions merged: lists, rows | Bytes written for an edit | Parts for a term | Garbage | Mean MB | Peak over that |
 | --- | --- | --: | --: | --: | --: | --: |
@@ -82,10 +93,12 @@ All of some 2,090 searches had the same answers in both layouts. The earlier one
 | Hours 3 to 12 | 4.6, 3.8 | 2.4% | 7.9 |
 | The next 36 | 4.5, 4.0 | 3.6% | 9.0 |
 
+Three real nodes with 200,000 listings in one group went from release 0.9 to this layout under 1,000 edits a second, with a point in time open and each node killed once during sweeps. The referee found no violation.
+
 **A wrong guess:** that every sweep can wait for garbage. A source with one large file of lists stays whole until the sweep ends, so its lists were kept twice, and the group grew by a fifth. Such a sweep is now hurried.
 
 ## What is left
 
-1. **Run it at the true size,** and count major faults on a node whose memory is 1.3 times its group. Warming was deleted on the strength of the model.
+1. **Run it at 40 million and at the true size,** and count major faults on a node whose memory is 1.3 times its group. Warming was deleted on the strength of the model.
 2. **Merging's CPU has hardly fallen,** from 40 to 38 µs an edit in those runs. So a version costs a sweep more than it cost a merge. Profile that first. Rows are still decoded and encoded, and not copied.
 3. Bounds are still written for every list, the thresholds for lists' features still count seqs, and sparse ranks still take a whole offset for each row.
