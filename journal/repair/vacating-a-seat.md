@@ -50,8 +50,8 @@ follower try the third too, and each step is proposed when the last is committed
 
 | The story | What happens now |
 | --- | --- |
-| A member is cut off for 5 s, and its successor must at once stand in for another member | It cannot, as before after 30 s. The story now cuts for 2 s. |
-| A member is killed, the two others lose power, and two of the three come back with seeds that lead to a replaced machine | They must be restarted with the present seeds, as beside any vacant seat. The story is played both ways. |
+| A member is cut off for 5 s, and its successor must at once stand in for another member | It cannot, as before after 30 s. The story is played with cuts of 2 s and 5 s. |
+| A member is killed, the two others lose power, and two of the three come back with seeds that lead to a replaced machine | They did not meet: the two had recovered from the successor, but went on calling the machine at their seed, and only a leader would have told them better. I first took that for the price. Now a member calls the successor that its recovery found, whatever roster the replaced machine gives it, and the story is played both ways. |
 | Three in which an operator's word or an empty disk meets a dead third | They recover sooner than the stories expected. |
 
 A planned restart costs nothing more: the member needs both peers to come back anyway, and has its seat again two entries later, before it says that it serves.

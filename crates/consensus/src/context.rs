@@ -1,5 +1,6 @@
 //! Who a replica is, and how it tells its owner what it is doing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -89,6 +90,8 @@ pub struct Context {
     pub obstacle: watch::Sender<Option<Obstacle>>,
     /// By this replica's log, as of when it last took part.
     pub seating: watch::Sender<Seating>,
+    /// The peers that the last recovery found at their successors' addresses, as their seeds lead to machines that were replaced.
+    pub successors: watch::Sender<BTreeMap<usize, Address>>,
     pub is_disk_stalled: Arc<AtomicBool>,
     pub must_step_down: Arc<AtomicBool>,
     pub may_found: Arc<AtomicBool>,

@@ -40,12 +40,13 @@ pub use seating::Seating;
 pub use tenure::{Tenure, Tenures};
 pub use tuning::VACATE_AFTER;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use epochal_platform::Host;
-use epochal_platform::rpc::Rpc;
+use epochal_platform::rpc::{Address, Rpc};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::applier::Applier;
@@ -62,6 +63,7 @@ pub struct Consensus<S: StateMachine> {
     obstacle: watch::Receiver<Option<Obstacle>>,
     seating: watch::Receiver<Seating>,
     holders: watch::Receiver<Holders>,
+    successors: watch::Receiver<BTreeMap<usize, Address>>,
     is_disk_stalled: Arc<AtomicBool>,
     must_step_down: Arc<AtomicBool>,
     may_found: Arc<AtomicBool>,
@@ -91,6 +93,7 @@ impl<S: StateMachine> Consensus<S> {
             standing: publisher,
             obstacle: Default::default(),
             seating: Default::default(),
+            successors: Default::default(),
             is_disk_stalled: Arc::default(),
             must_step_down: Arc::default(),
             is_admitted: Default::default(),
@@ -102,6 +105,7 @@ impl<S: StateMachine> Consensus<S> {
         let holders = context.holders.subscribe();
         let obstacle = context.obstacle.subscribe();
         let seating = context.seating.subscribe();
+        let successors = context.successors.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
         let must_step_down = context.must_step_down.clone();
         let may_found = context.may_found.clone();
@@ -109,7 +113,18 @@ impl<S: StateMachine> Consensus<S> {
         let scrubbed = context.clone();
         host.spawn(async move { match scrubbed.scrub_tenures().await {} }).detach();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine), cleared)).detach();
-        Self { events, standing, obstacle, seating, holders, is_disk_stalled, must_step_down, may_found, is_admitted }
+        Self {
+            events,
+            standing,
+            obstacle,
+            seating,
+            holders,
+            successors,
+            is_disk_stalled,
+            must_step_down,
+            may_found,
+            is_admitted,
+        }
     }
 
     /// Says that a command has been committed which gives this process its place. One that takes the place
@@ -161,6 +176,11 @@ impl<S: StateMachine> Consensus<S> {
         (holders.own == Some(own)).then_some(holders.known)
     }
 
+    /// Where the last recovery found the peers whose seeds lead to machines that were replaced.
+    pub fn successors(&self) -> BTreeMap<usize, Address> {
+        self.successors.borrow().clone()
+    }
+
     /// What recovery is waiting for, if it is not just a matter of a moment.
     pub fn obstacle(&self) -> Option<Obstacle> {
         self.obstacle.borrow().clone()
@@ -195,6 +215,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             obstacle: self.obstacle.clone(),
             seating: self.seating.clone(),
             holders: self.holders.clone(),
+            successors: self.successors.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
             must_step_down: self.must_step_down.clone(),
             may_found: self.may_found.clone(),

@@ -132,6 +132,9 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
         }
         image.ballot = Ballot { term: highest_term.max(1), vote: raft_id(config.me), tenures: Since(known) };
         let peers_last = surveyed.keys().map(|peer| reports[peer].last).max().map_or(0, |last| last.index);
+        let is_successors =
+            |(peer, address): &(usize, Address)| successors.get(peer).is_some_and(|it| it.address() == address);
+        context.successors.send_replace(surveyed.into_iter().filter(is_successors).collect());
         return Recovered { image, tenure, peers_last };
     }
 }

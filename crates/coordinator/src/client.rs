@@ -25,7 +25,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -41,6 +41,8 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Client {
     rpc: Rpc,
     seeds: Vec<String>,
+    /// By seat, the machines that the members' logs have shown to have replaced the seeds.
+    successors: Mutex<BTreeMap<usize, Peer>>,
     members: Vec<Peer>,
     leader: AtomicUsize,
     roster: watch::Sender<Arc<Roster>>,
@@ -85,6 +87,7 @@ impl Client {
         Arc::new(Client {
             rpc: rpc.clone(),
             seeds: seeds.to_vec(),
+            successors: Mutex::default(),
             members,
             leader: Default::default(),
             roster: Default::default(),

@@ -386,6 +386,9 @@ impl Node {
     async fn track_peers(self: Arc<Self>) {
         loop {
             sleep(TRACK_PEERS).await;
+            for (seat, address) in self.coordinator.iter().flat_map(|coordinator| coordinator.successors()) {
+                self.client.learn_successor(seat, &address);
+            }
             self.client.refresh_roster().await;
             if !self.client.has_current_roster() {
                 // These bring even an old one, which may know where a member is whose seed does not answer.

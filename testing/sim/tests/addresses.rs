@@ -398,24 +398,29 @@ fn a_member_that_restarts_and_finds_the_replaced_machine_makes_no_majority_with_
 
 #[test]
 fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_with_the_replaced_one() {
-    play(async |members| {
-        let (world, old) = (members.world.clone(), members.gateway(2));
-        world.machine("new");
-        cut(&world, &["c"], &["a", "b", "new"]);
-        sleep(2 * SECOND).await;
-        // Both peers answer the successor, but b1 gets no more of the log.
-        cut(&world, &["a"], &["b"]);
-        world.misdirect("a", "c", "new");
-        members.machines[2] = "new";
-        members.start(2, false);
-        sleep(SECOND * 2 / 5).await;
-        world.heal();
-        world.misdirect("a", "c", "new");
-        cut(&world, &["b", "c"], &["a", "new"]);
-        sleep(40 * SECOND).await;
-        members.gateway(0).create("shop").await.unwrap();
-        assert_ne!(old.sees("shop").await, Ok(false));
-    });
+    for is_vacated in [false, true] {
+        play(async |members| {
+            let (world, old) = (members.world.clone(), members.gateway(2));
+            world.machine("new");
+            cut(&world, &["c"], &["a", "b", "new"]);
+            sleep(if is_vacated { 5 } else { 2 } * SECOND).await;
+            // Both peers answer the successor, but b1 gets no more of the log.
+            cut(&world, &["a"], &["b"]);
+            world.misdirect("a", "c", "new");
+            members.machines[2] = "new";
+            members.start(2, false);
+            sleep(SECOND * 2 / 5).await;
+            world.heal();
+            world.misdirect("a", "c", "new");
+            cut(&world, &["b", "c"], &["a", "new"]);
+            sleep(40 * SECOND).await;
+            // A vacant seat cannot stand in for b1's.
+            match members.gateway(0).create("shop").await {
+                Ok(()) => assert_ne!(old.sees("shop").await, Ok(false)),
+                Err(error) => assert!(is_vacated && error.kind == epochal_model::ErrorKind::Unavailable, "{error:?}"),
+            }
+        });
+    }
 }
 
 /// Beside a vacant seat, a1 restarts on a disk that takes nothing, and with a clock that is fast, and meets the replaced machine.
@@ -553,8 +558,7 @@ fn a_process_that_once_took_its_place_back_does_not_pass_for_a_later_successor()
             sleep(20 * SECOND).await;
             assert_ne!(members.gateway(1).sees("shop").await, Ok(false));
             members.seeds[0] = "spare:9300".into();
-            // Beside a vacant seat, the manual has the others restarted with the present seeds.
-            (0..if is_vacated { 3 } else { 1 }).for_each(|seat| members.start(seat, false));
+            members.start(0, false);
             members.await_serving("once the successor is back").await;
             assert_eq!(members.gateway(1).sees("shop").await, Ok(true));
         });

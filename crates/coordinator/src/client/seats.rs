@@ -34,6 +34,26 @@ impl Client {
         }
     }
 
+    /// Takes note that the members' logs have a seed's machine replaced. That machine may answer with its old roster. Beside a vacant
+    /// seat there is no leader, and so no better roster, until both others talk to each other.
+    pub fn learn_successor(&self, seat: usize, address: &str) {
+        let successor = Peer::member(seat, address);
+        if self.successors.lock().insert(seat, successor.clone()).as_ref() != Some(&successor) {
+            self.roster.send_modify(|roster| {
+                self.successor(roster, seat).inspect(|it| self.rpc.point(&self.members[seat], it));
+            });
+        }
+    }
+
+    /// Such a successor, unless the roster knows that it has been replaced in its turn.
+    fn successor(&self, roster: &Roster, seat: usize) -> Option<Peer> {
+        let successor = self.successors.lock().get(&seat)?.clone();
+        let has_left = |&node: &_| {
+            roster.has_replaced(node, successor.address()) || roster.has_moved_from(node, successor.address())
+        };
+        (!roster.seats.get(&seat).is_some_and(has_left)).then_some(successor)
+    }
+
     /// The seat that the latest answer to a proposal has named as the leader's.
     pub fn last_leader(&self) -> usize {
         self.leader.load(Relaxed)
@@ -61,7 +81,7 @@ impl Client {
             let Some(&node) = roster.seats.get(&seat) else { continue };
             let present = self.rpc.resolve(member);
             match self.choices(roster, seat) {
-                None => self.point(roster, seat, roster.peer(node)),
+                None => self.point(roster, seat, self.successor(roster, seat).as_ref().unwrap_or(roster.peer(node))),
                 Some(places) if self.is_current(roster) => {
                     let same = places.iter().find(|place| place.address() == present.address());
                     self.rpc.point(member, same.unwrap_or(&places[0]));
@@ -76,7 +96,7 @@ impl Client {
         let &node = roster.seats.get(&seat).filter(|_| !self.is_the_only_member())?;
         let (listed, seed) = (roster.peer(node).clone(), Peer::member(seat, &self.seeds[seat]));
         match self.is_current(roster) {
-            _ if listed.address() == seed.address() => None,
+            _ if listed.address() == seed.address() || self.successor(roster, seat).is_some() => None,
             true if roster.has_replaced(node, seed.address()) => None,
             true => Some([listed, seed]),
             false => Some([seed, listed]),

@@ -159,6 +159,11 @@ impl Coordinator {
         self.consensus.found();
     }
 
+    /// See [`Consensus::successors`].
+    pub fn successors(&self) -> std::collections::BTreeMap<usize, rpc::Address> {
+        self.consensus.successors()
+    }
+
     /// How this member is doing.
     pub fn state(&self) -> NodeState {
         // The watermark can be learnt without the log, but until a member has the log no other may fail.

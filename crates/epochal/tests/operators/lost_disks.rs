@@ -140,6 +140,8 @@ fn a_member_that_restarts_while_a_zone_is_down_says_what_it_waits_for() {
     let cluster = Cluster::start(3);
     let client = cluster.client(0);
     write(&client, "shop", 0..10);
+    // Two members that run would vacate the third's seat at once.
+    cluster.freeze(1);
     cluster.kill(2);
     let process = cluster.nodes()[1].pid;
     assert_refused(cluster.run(&["cluster", "restart", "b1"]), "must hear from both of its peers");
