@@ -1,6 +1,7 @@
 //! What a store takes up, for operators. It is worked out when asked for, so nothing is counted along the way.
 
 use crate::maintain::{Candidate, candidates, everything};
+use crate::tuning::merging::MAX_JOINED;
 use crate::{Damage, Footprint, Store};
 use epochal_model::{TableUsage, Usage};
 
@@ -21,10 +22,11 @@ impl Store {
             let (all, sizes) = (Candidate::joined(parts.iter()), self.0.sizes(&parts));
             let (bytes, garbage_bytes) = (all.bytes as u64, (all.dead_bytes() + all.debt_bytes) as u64);
             of_tables.push(TableUsage { index: index.owner(), segments: segments.len() as u64, bytes, garbage_bytes });
-            // A large segment's own lists stay until all of them have been swept.
+            // A large segment's own lists stay until all of them have been swept. Where they are most of the table, their sweep may
+            // wait for room, as a merge of that size does in a table that is not swept.
             let own = segments.iter().map(|it| it.run()).filter(|run| run.header.is_own).map(|run| run.bytes()).max();
             merge_bytes += match sizes.is_swept {
-                true => sizes.merge_bytes() as u64 + own.unwrap_or(0),
+                true => sizes.merge_bytes() as u64 + own.unwrap_or(0).min((MAX_JOINED * all.bytes) as u64),
                 false => self.0.policy().merge_bytes(&parts),
             };
         }
