@@ -74,7 +74,7 @@ fn a_merge_that_is_starved_at_any_point_begins_again_and_leaves_nothing_behind()
             let host = machine.boot();
             let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
             let jobs = ByHand::new(store.clone(), 0);
-            for first in (0..6).map(|number| number * 2000) {
+            for first in (0..7).map(|number| number * 2000) {
                 apply(&store, 1, false, rows(first..first + 2000, 20));
                 assert!(jobs.flush().unwrap());
             }
