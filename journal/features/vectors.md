@@ -95,10 +95,15 @@ A cluster of three nodes and four groups, on the same cores, was loaded with tho
 **That is about eight times the prototype's time for each code.** Only a sixth of it is the arithmetic. The rest is the ordinary pass, which copies and verifies the codes, reads every posting's seq,
 and asks whether each is alive before it looks at any bound. In the narrowest searches, the largest part is decompressing vectors, which hardly shrink. Neither has been tuned.
 
+## A salvage set edits aside
+
+Its test passed three times before large merges wrote runs, and then failed in three runs of four, so we blamed the new layout. That was wrong. A document that was rescued from a damaged segment came back with its vectors in its source.
+An edit of its price then cost as much as a new vector, and a bulk of over 1,280 such edits ran out of the budget that it had kept to the first time. How many were rescued went by the time of the checkpoint.
+A rescued version now brings its vectors apart from its source, so the edit costs what it did.
+
 ## What is left
 
-1. Find why the salvage of two copies with damaged vectors [sometimes differs](../../docs/open-bugs.md#reproduced). Its test passed three times before large merges wrote runs, and then failed in three runs of four.
-2. Build the codebook, without which no index of millions can be searched.
-3. Tune the scan: test a bound before a posting's life, and store vectors uncompressed.
-4. Time the main job with and without this work. Only its counts of allocations, calls and bytes were compared.
-5. Add radial searches, and vectors in nested objects.
+1. Build the codebook, without which no index of millions can be searched.
+2. Tune the scan: test a bound before a posting's life, and store vectors uncompressed.
+3. Time the main job with and without this work. Only its counts of allocations, calls and bytes were compared.
+4. Add radial searches, and vectors in nested objects.

@@ -222,9 +222,11 @@ impl<'a> Stored<'a> {
         }
     }
 
-    /// Its version with its whole source, unless it is a tombstone which has expired. The row is of this snapshot.
-    pub fn whole_version(&self, snapshot: &Snapshot, now: LogTime) -> Option<Version<'static>> {
-        Some(self.version(now, &mut Vec::new())?.whole(snapshot).owned())
+    /// Its version for another store than this snapshot's, unless it is a tombstone which has expired. It brings its vectors along
+    /// apart from its source, or else an edit would cost more than it did, and might not be paid for.
+    pub fn rescued_version(&self, snapshot: &Snapshot, now: LogTime) -> Option<Version<'static>> {
+        let version = self.version(now, &mut Vec::new())?.owned();
+        Some(Version { vectors: version.vectors.map(|vectors| vectors.rescued_from(snapshot)), ..version })
     }
 
     /// Whether it has vectors, and its snapshot has lost them. Only a salvage meets such a row.

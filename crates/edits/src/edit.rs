@@ -12,7 +12,7 @@ use crate::oversight::Oversight;
 use crate::panics::{guarded, read_guarded};
 use crate::prices::{self, GroupRows};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
-use crate::vectors::{SPLICED_BYTE_COST, VectorFields, Vectors};
+use crate::vectors::{NO_ROW, SPLICED_BYTE_COST, VectorFields, Vectors};
 use crate::{foresight, scripted};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
@@ -391,6 +391,7 @@ impl<'a> Edit<'a> {
         {
             return Ok((old.stamp.written(Change::Noop), show(Some(lean), old_vectors)?));
         }
+        let vectors = vectors.map(|it| if it.seq == NO_ROW { Vectors { seq, ..it } } else { it });
         let shown = show(source.as_deref(), vectors.as_ref())?;
 
         // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
@@ -484,7 +485,9 @@ impl<'a> Edit<'a> {
             let (source, old_source) = (whole[0].as_deref().or(source), whole[1].as_deref().or(old_source));
             recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
         }
-        if let Some(old) = old_vectors.filter(|old| vectors.as_ref().is_none_or(|new| new.seq != old.seq)) {
+        if let Some(old) =
+            old_vectors.filter(|old| old.seq != NO_ROW && vectors.as_ref().is_none_or(|new| new.seq != old.seq))
+        {
             self.vectors.kill(old.seq);
         }
         vectors.iter().for_each(|vectors| vectors.store(&mut self.vectors, id, seq));

@@ -31,6 +31,9 @@ const MAX_BYTES_OF_A_VALUE: usize = 17;
 pub(crate) const SPLICED_BYTE_COST: usize = 4;
 const CODE_BYTE_COST: usize = 8;
 
+/// The seq of vectors that a salvage has taken from a segment which it leaves out. Their next version stores them anew.
+pub(crate) const NO_ROW: Seq = Seq::MAX;
+
 /// Those of one version.
 #[derive(Clone)]
 pub(crate) struct Vectors<'a> {
@@ -78,6 +81,12 @@ impl Vectors<'_> {
 
     pub fn owned(&self) -> Vectors<'static> {
         Vectors { seq: self.seq, filings: self.filings.to_vec().into(), unstored: self.unstored.clone() }
+    }
+
+    /// The same, with their values. The snapshot is that of the documents.
+    pub fn rescued_from(self, snapshot: &Snapshot) -> Self {
+        let values = Bytes::copy_from_slice(read(row_of(snapshot, self.seq), &mut Vec::new()));
+        Vectors { seq: NO_ROW, unstored: Some(values), ..self }
     }
 
     fn filings(&self) -> impl Iterator<Item = Filing<'_>> {

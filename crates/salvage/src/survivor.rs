@@ -417,7 +417,7 @@ impl Copy {
             let old = as_it_was.snapshot(index)?;
             read_rows(&old, |id, row| {
                 if ids.contains(&id) && own.row(row.seq()).is_none_or(|it| Stored::of(it).lacks_vectors(&own)) {
-                    rescued.extend(Stored::of(row).whole_version(&old, now).map(|it| (id, it)));
+                    rescued.extend(Stored::of(row).rescued_version(&old, now).map(|it| (id, it)));
                 }
             });
             uncertainty.findings.rescued.insert(index, rescued.keys().cloned().collect());
