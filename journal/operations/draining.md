@@ -11,3 +11,10 @@ The chart's pods were ready after a fixed 30 s, so a rolling restart could take 
 | How is the lead handed over? | The leader sends Raft's `TimeoutNow` to the follower with the most of the log, and steps down. | Its own vote then elects the successor, so no vote must be forced, and no proposal is dropped while a follower catches up. In the simulation it takes under 100 ms. |
 | Do replicas drain? | No. | A call to a closed port fails at once and goes to a peer, and the other two carry the watermark. |
 | How does a pod without a gateway say that it has caught up? | `epochal ready`, as a startup probe. | It needs no further port, and no API key. As a readiness probe it would take every gateway out of the Service while the members lack a leader, though searches go on then. |
+
+## The check
+
+Six nodes with 100,000 listings ran behind `deploy/haproxy.cfg`, without TLS, under 500 searches and 1,200 edits a second. `epochal cluster restart` went through all of them in 30 s. No request failed, the edits' p99 was 52 ms, and the referee's verdict was `ok`.
+That is one run, at a low rate. `tools/release/check` now runs the chart's startup probe, but has not been run since.
+
+On a machine whose syncs stalled for 3 s, a handover took that long too, and a write of `a_rolling_restart_fails_no_request_to_a_running_gateway` timed out once. The successor must sync its vote, as in any election.

@@ -54,6 +54,8 @@ follower try the third too, and each step is proposed when the last is committed
 | A member is killed, the two others lose power, and two of the three come back with seeds that lead to a replaced machine | They did not meet: the two had recovered from the successor, but went on calling the machine at their seed, and only a leader would have told them better. I first took that for the price. Now a member calls the successor that its recovery found, whatever roster the replaced machine gives it, and the story is played both ways. |
 | Three in which an operator's word or an empty disk meets a dead third | They recover sooner than the stories expected. |
 
+On real processes, `member_that_missed_a_successor_answers_stale.py` is the first of those. It now serves nothing until the cut ends, and is an open bug.
+
 A planned restart costs nothing more: the member needs both peers to come back anyway, and has its seat again two entries later, before it says that it serves.
 
 ## Checks

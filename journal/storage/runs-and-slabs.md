@@ -102,3 +102,7 @@ Three real nodes with 200,000 listings in one group went from release 0.9 to thi
 1. **Run it at 40 million and at the true size,** and count major faults on a node whose memory is 1.3 times its group. Warming was deleted on the strength of the model.
 2. **Merging's CPU has hardly fallen,** from 40 to 38 µs an edit in those runs. So a version costs a sweep more than it cost a merge. Profile that first. Rows are still decoded and encoded, and not copied.
 3. Bounds are still written for every list, the thresholds for lists' features still count seqs, and sparse ranks still take a whole offset for each row.
+
+## The reserve of a small table
+
+A swept table's reserve at first had all the lists of its largest unswept segment. For a table of one flush that was more than the table's half, which a merge had needed, and a simulated story's small write was refused on a tight disk. That part is now capped at half of the table.
