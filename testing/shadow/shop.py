@@ -176,6 +176,9 @@ class Shopper:
         query = draw.choice([*[query] * 12, {"function_score": {"query": query, "field_value_factor": {"field": "rank", "modifier": "log1p"}}},
                              {"constant_score": {"filter": query}}, {"dis_max": {"queries": [query, self.words(listing)[1]], "tie_breaker": 0.1}},
                              {"bool": {"must": [self.words(listing)[1]], draw.choice(["must", "should", "must_not", "filter"]): [query]}}])
+        if self.shop.centres and draw.random() < 0.2:
+            halves = [query, self.words(listing)[1], self.vectors(listing)[1]][:draw.choice([2, 3])]
+            kind, query = "hybrid", {"hybrid": {"queries": halves, **self.some(filter=[self.filter(listing)], pagination_depth=[50, 200])}}
         order = draw.choice([*[{}] * 8, {"sort": [{"rank": "desc"}]}, {"sort": [{"price": "asc"}, "_score"]}, {"sort": [{"seller": "asc"}], "track_scores": True},
                              {"collapse": {"field": "seller"}}, {"min_score": draw.choice([2.003, 5.003])}, {"sort": [{"rank": "desc"}], "search_after": [listing["rank"]]}])
         body = {"query": query, "size": draw.choice([1, 10, 24, 100]), "version": True, "_source": draw.choice([["title", "price"], ["title", "look"], True]), **order,

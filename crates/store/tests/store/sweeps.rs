@@ -166,6 +166,7 @@ fn refuse_every_step(history: History) -> u32 {
             refusals += u32::from(is_sweeping(jobs.store(), &history));
             assert!(jobs.merge().unwrap());
         }
+        assert!(!jobs.merge().unwrap() && !is_sweeping(jobs.store(), &history), "it has gone on to its end");
         check_all(jobs.store(), &history);
         refusals
     })
@@ -189,10 +190,12 @@ fn damage_to_any_file_in_the_middle_of_a_sweep_is_found_by_the_scrub_and_by_a_st
             machine.restore_disk(&intact);
             let host = machine.boot();
             let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+            let sound = host.dir().read(&name).unwrap().to_vec();
             machine.flip_bit(|path| path.ends_with(&name)).unwrap();
             // The scrub mends a file from memory where it can.
             let is_mended = store.verify().await.is_ok();
             let host = machine.boot();
+            assert!(!is_mended || host.dir().read(&name).unwrap() == sound, "the scrub has passed {name}");
             let reopened = Store::open(&host, host.dir(), OPTIONS).await;
             assert!(if is_mended { reopened.is_ok() } else { reopened.is_err_and(|it| is_damage(&it)) }, "{name}");
 

@@ -1,0 +1,14 @@
+# A second reading of the tests of sweeps, vacated seats and the shop's oracle
+
+These changes had landed without a second reader. One who wrote none of them read each against the test that it replaced, and asked whether it is as strict.
+
+| Change | Verdict |
+| --- | --- |
+| `a_process_that_once_took_its_place_back…` in `testing/sim/tests/addresses.rs` (`1e93c456`, `3edc16bf`) | Stricter. The old story is played as it was, and a second with a power cut. The restart of all members, which `1e93c456` had allowed, is gone again. |
+| `a_member_that_is_cut_off_just_as_a_successor_registers…`, in the same | **Less strict for the old timing.** With 5 s, the story had to take a write, and now may answer 503, after which nothing is asserted. That is the open outage of `member_that_missed_a_successor_answers_stale.py`. The variant with 2 s keeps both assertions. Whoever cures the outage should make that write an `unwrap` again. |
+| `a_member_that_restarts_while_a_zone_is_down…` in `crates/epochal/tests/operators/lost_disks.rs` | As strict. No assertion changed, and the freeze only keeps the seat from being vacated. The refusal is no longer tried against a member that runs. |
+| The referee's oracle (`e6d45ab8`) | As strict for the main job: each old condition has its twin, and a facet's sum is held to the same total. A shop's search whose typo depends on a delete at an unknown epoch is passed over, and is not counted among the checked. A keystroke's hit is checked by its title alone. |
+| The seventh flush in the test of starved merges (`f1da0054`) | As strict. It still needs more than one starved run, and fewer than six parts of what are now seven. |
+| The smaller reserve for one segment's lists (`8b5845c4`) | It changes no test, and adds none. |
+| `damage_to_any_file_in_the_middle_of_a_sweep…` in `crates/store/tests/store/sweeps.rs` | **It passed if both the scrub and the start missed the damage,** since it took a scrub without an error for a repair. It now requires the file's old bytes, and passes. |
+| `a_sweep_that_finds_the_disk_full…`, in the same | It took "no merge was made" on a full disk for the end of the sweep. It now requires that nothing is left to do once there is room, and passes. |
