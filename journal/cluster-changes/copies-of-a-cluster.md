@@ -81,6 +81,28 @@ An old build has no token. Its address stands for one, and the guess stays for o
 The log of version 9 cannot hold a stamp either, so a copy on which an upgrade was rehearsed spoilt the original as before (`node_of_a_copy_at_version_9_spoils_the_original.py`). Every node now gets a stamp as soon as the upgrade is finished.
 Until then a directory remembers the address at which it last registered, and waits if the roster has never had that for its node. That misses a copy with the original's very names, and a member's disk that is put at the original member's address.
 
+## Disks of version 9
+
+That left one wrong answer, which nobody had shown. `disk_from_a_copy_at_version_9_passes_for_an_older_one.py` runs the copy on 0.9, so that its directories have no mark at all. With the copy's data node, two gateways counted 0 of 20 documents.
+With its member, the original took no writes, even with its own disk back.
+
+| For a replica whose last epoch has no era | Verdict |
+| --- | --- |
+| Copy it anew | Every node of a rolling upgrade would be copied. |
+| The partitions' fingerprints, as they are reported | The coordinator knows only those of the last six seconds, a mismatch stops the cluster, and groups have none. |
+| A new request that shows a replica's last epoch to its peers | 0.9 cannot answer it, and two disks of one copy would vouch for each other. |
+| **Compare the last record with the coordinator's epoch, or with a peer's log, by the calls that 0.9 has** | **Chosen** |
+
+A replica lends nothing until it has been judged, so each proof goes back to the coordinator. After a power cut that is enough, since a majority of every set has reached the horizon. One that ends exactly at the horizon is the awkward case: the coordinator has forgotten that epoch, and no peer may have it.
+A partition then goes by the next epoch's `previous` fingerprint, and a group by the time in a partition's log.
+
+**A group's proof is not a chain.** It compares the log time in milliseconds and the checksum of each epoch in the last megabyte of its log. Where no peer can lend yet, it has only the time of its last epoch. Two histories would have to agree on that to the millisecond.
+
+A member's case was harder, since two logs that do not overlap cannot be compared. But they need not be. Peers that take part have forgotten nothing, so the member can take the better of their logs for its own. I had rejected that above because the tenures fork first,
+which makes the peers recover from the stray. The cure for that is the order: the member asks before it shows its disk or its tenures. `testing/spec/src/vacating.rs` has the step, and loses an entry without it.
+
+**What is left** is a stray member that starts while another member is restarting too. Its log may then be the best. The replicas prove not to be of it, so the cluster stops.
+
 ## The simulation
 
 The seeds from 7000000000 copy the disks, stopped or running, under new names or the same, start the copy in any order, and lead one address to the wrong cluster. On 0.9, 47 of the first 60 fail.

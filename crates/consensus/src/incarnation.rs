@@ -15,7 +15,7 @@ use crate::disk::Disk;
 use crate::image::{Ballot, Image};
 use crate::inbox::Inbox;
 use crate::machine::StateMachine;
-use crate::recovery::{Recovered, recover};
+use crate::recovery::{Recovered, recover, vetting::vet};
 use crate::remains::Remains;
 use crate::replica::Replica;
 
@@ -77,8 +77,16 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     // Our own disk may lack the registration by which the place was taken back, and whatever else was committed without us.
     check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
+    let is_unproven = context.config.receipt.is_empty() && own.last().index > 0 && applier.applied().index == 0;
+    let stand_in = match is_unproven && context.absent().is_none() {
+        true => inbox.abstain(known.as_ref(), vet(context, &own)).await,
+        false => None,
+    };
     context.learn(own.ballot.tenures.0);
-    let own = known.insert(own);
+    let (own, set_aside) = match stand_in {
+        Some(image) => (known.insert(image), Some(own)),
+        None => (known.insert(own), None),
+    };
 
     // What the disk had may be out of date, so it is only what we offer the peers until we have heard from them.
     let mut admission = context.is_admitted.subscribe();
@@ -89,7 +97,7 @@ async fn live<S: StateMachine>(
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
         check_place::<S>(context, &image, Config { takes_back: context.takes_back(), ..context.config.clone() })?;
-        if is_admitted || !awaits_admission::<S>(context, own, &image, peers_last) {
+        if is_admitted || !awaits_admission::<S>(context, set_aside.as_ref().unwrap_or(own), &image, peers_last) {
             break (image, tenure);
         }
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
@@ -108,6 +116,7 @@ async fn live<S: StateMachine>(
         };
         inbox.abstain(Some(own), news).await;
     };
+    drop(set_aside);
     let disk = match disk {
         Some(disk) => disk,
         // Until now, the damaged files might have been the best that was left.

@@ -27,6 +27,8 @@
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
 
+pub mod vetting;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

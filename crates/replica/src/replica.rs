@@ -61,7 +61,7 @@ pub(crate) struct Progress {
     pub logged: Epoch,
     /// It counts once it holds this: `joined_at`, or the epoch before a poison one that no client has seen.
     pub owed: Epoch,
-    /// The coordinator's log lacks its last epoch. It only reports that, which is what shows that the log has lost its end.
+    /// Its last epoch is not known to be the cluster's. It only reports that, which is what shows it if the log has lost its end.
     pub is_in_doubt: bool,
 }
 

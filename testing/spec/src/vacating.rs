@@ -1,7 +1,7 @@
 //! The coordinator's members, as two of them vacate the third's seat, give it back, and restart with old or empty disks.
 //!
 //! An election, an append and a recovery are each one step, as in `restarting`. Every entry stands for a write too.
-//! One disk at a time goes back, and the vacant seat's is no exception.
+//! One disk at a time goes back, and the vacant seat's is no exception. While both peers take part, it may also be a disk from a copy of the cluster.
 
 use crate::{THREE, assert_breaks, assert_holds, require};
 use stateright::{Model, Property};
@@ -26,6 +26,8 @@ enum Safeguard {
     AcknowledgementsIgnored,
     /// `Replica::is_seating_overruled`: only an operator has one survivor give the seat back without the other.
     NoStandIn,
+    /// `recovery::vetting`: a log that may be a copy's gives way to that of the peers that take part.
+    Vetting,
 }
 
 #[derive(Debug)]
@@ -46,6 +48,8 @@ struct Entry {
     term: u8,
     /// What holds from here on.
     seating: Seating,
+    /// A copy of the cluster made it.
+    is_foreign: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -148,6 +152,10 @@ enum Step {
     Restart(usize),
     RestartFromCopy(usize),
     RestartEmpty(usize),
+    /// The disk has gone on in a copy of the cluster. It is vetted in the same step, since a peer that restarts first cannot help.
+    RestartFromTwin(usize, Seating),
+    /// Any other disk may be vetted too.
+    Vet(usize),
     RecoverFromBoth(usize),
     RecoverFromOne {
         member: usize,
@@ -162,6 +170,16 @@ fn pairs() -> impl Iterator<Item = (usize, usize)> {
 impl State {
     fn takes_part(&self, member: usize) -> bool {
         self.members[member].role != Role::Recovering
+    }
+
+    /// The log with which a member goes into its recovery, if its peers can tell.
+    fn vetted(&self, member: usize, own: Log) -> Option<Log> {
+        let [one, other] = [1, 2].map(|step| (member + step) % 3);
+        let log = |peer: usize| Some(self.members[peer].disk.log).filter(|_| self.takes_part(peer));
+        let alone = |peer, third| log(peer).filter(|log| log.has_vacated(third)).map(|log| [log; 2]);
+        let mut logs = log(one).zip(log(other)).map(Into::into).or(alone(one, other)).or(alone(other, one))?;
+        logs.sort_by_key(Log::position);
+        Some(if own.position() >= logs[0].position() { logs[1] } else { own })
     }
 
     fn can_elect(&self, leader: usize, voter: usize) -> bool {
@@ -203,10 +221,11 @@ impl Model for Vacating {
         use Step::*;
         for m in THREE {
             steps.extend([CopyDisk(m), Restart(m), RestartFromCopy(m), RestartEmpty(m), RecoverFromBoth(m)]);
-            steps.extend([Reseat(m, Seating::Full), Overrule(m)]);
+            steps.extend([Reseat(m, Seating::Full), Overrule(m), Vet(m), RestartFromTwin(m, Seating::Full)]);
         }
         for (m, peer) in pairs() {
             steps.extend([Elect { leader: m, voter: peer }, RecoverFromOne { member: m, peer }]);
+            steps.push(RestartFromTwin(m, Seating::Vacant(peer as u8)));
             if matches!(state.members[m].role, Role::Leading(_)) {
                 steps.extend([Seating::Suspended, Seating::Vacant].map(|seating| Reseat(m, seating(peer as u8))));
                 for len in 1..=state.members[m].disk.log.len {
@@ -256,14 +275,14 @@ impl Model for Vacating {
                     false => log.contains(&last.committed) && last.committed.last().seating == present,
                 };
                 require(is_settled && self.may_change(last, leader, present, seating))?;
-                members[leader].disk.log = log.with(Entry { term, seating })?;
+                members[leader].disk.log = log.with(Entry { term, seating, ..log.last() })?;
             }
             Step::Overrule(leader) => {
                 let Disk { term, log } = disk(leader);
                 let Seating::Vacant(seat) = log.last().seating else { return None };
                 let is_settled = term == 1 && members[leader].role == Role::Leading(log.len);
                 require(!self.has(Safeguard::NoStandIn) && is_settled && last.takes_part(seat.into()))?;
-                members[leader].disk.log = log.with(Entry { term, seating: Seating::Full })?;
+                members[leader].disk.log = log.with(Entry { term, seating: Seating::Full, ..log.last() })?;
             }
             Step::CopyDisk(m) => state.copy = (m, disk(m)),
             Step::Restart(m) => members[m].role = Role::Recovering,
@@ -273,6 +292,17 @@ impl Model for Vacating {
                 require(is_empty || last.copy.0 == m)?;
                 let disk = if is_empty { Disk::default() } else { last.copy.1 };
                 members[m] = Member { role: Role::Recovering, disk, has_forgotten: true };
+            }
+            Step::RestartFromTwin(m, seating) => {
+                require(THREE.iter().all(|&other| other == m || last.takes_part(other)))?;
+                let foreign = Log::default().with(Entry { term: LAST_TERM, seating, is_foreign: true })?;
+                let log = if self.has(Safeguard::Vetting) { last.vetted(m, foreign)? } else { foreign };
+                members[m] =
+                    Member { role: Role::Recovering, disk: Disk { term: LAST_TERM, log }, has_forgotten: true };
+            }
+            Step::Vet(m) => {
+                require(!last.takes_part(m))?;
+                members[m].disk.log = last.vetted(m, disk(m).log)?;
             }
             Step::RecoverFromBoth(m) => {
                 require(!last.takes_part(m))?;
@@ -318,7 +348,7 @@ fn holds() {
 fn breaks_without_any_one_safeguard() {
     use Safeguard::*;
     let on_the_way = [SuspendedOnTheWayOut, SuspendedOnTheWayBack, OwnTermFirst];
-    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn]) {
+    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn, Vetting]) {
         assert_breaks(Vacating { without: Some(safeguard) }, NOT_LOST);
     }
 }

@@ -44,7 +44,7 @@ const UNLOGGED_FETCHES: usize = 16;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer may take to begin sending its log, before the other is asked too.
-const LENDER_TIMEOUT: Duration = Duration::from_millis(150);
+pub(crate) const LENDER_TIMEOUT: Duration = Duration::from_millis(150);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// Where a replica's records normally come from.

@@ -1,66 +1,101 @@
 //! Keeps a replica from serving another history than the cluster's, such as that of a copy of the cluster.
 //!
 //! A replica that has been opened shows the coordinator its last epoch, and that epoch's era. Until the answer has come, it does nothing.
+//! An epoch from before cluster version 10 has no era, so such a replica also holds its last [records] against the cluster's.
+
+mod records;
 
 use crate::context::Context;
 use crate::replica::Replica;
-use crate::{group, partition};
-use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{History, Joined};
-use epochal_model::{Epoch, Era, ReplicaSet};
+use epochal_model::{Epoch, Era, NodeId, ReplicaSet};
 use epochal_platform::{Host, Wal};
+use records::Mark;
 use std::{io, time::Duration};
 use tokio::time::sleep;
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 
+/// Whose history a replica holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Finding {
+    Ours,
+    Foreign,
+    /// It cannot be told yet.
+    InDoubt,
+    /// Nobody has the records any more that could tell. It would soon have been left behind in any case.
+    TooOld,
+}
+
 /// The last epoch on a replica's disk.
-#[derive(Clone, Copy)]
-pub(super) struct LastEpoch(Epoch, Era);
+pub(super) struct LastEpoch {
+    set: ReplicaSet,
+    node: NodeId,
+    epoch: Epoch,
+    era: Era,
+    /// Those of the last few epochs, up to this one.
+    marks: Vec<Mark>,
+    /// Whether the coordinator can be asked about eras.
+    has_eras: bool,
+}
 
 impl LastEpoch {
-    /// `None` if the replica is empty, or the cluster keeps no eras yet.
+    /// `None` if the replica is empty.
     pub async fn of(replica: &Replica, set: ReplicaSet, joined: Joined) -> io::Result<Option<LastEpoch>> {
         let epoch = replica.logged_at_start;
-        if epoch == joined.origin || joined.cluster_version < ClusterVersion::V10 {
+        if epoch == joined.origin {
             return Ok(None);
         }
-        if epoch == replica.store.checkpoint() {
-            return Ok(Some(LastEpoch(epoch, replica.store.era_of_checkpoint())));
+        let log = replica.log.clone();
+        let logged = replica.host.blocking(move || LastEpoch::at(&log, epoch, set, joined)).await;
+        if epoch != replica.store.checkpoint() {
+            // A record that cannot be decoded stops the replica as it is applied.
+            return logged;
         }
-        // A record that cannot be read stops the replica as it is applied.
-        Ok(LastEpoch::of_record(set, &replica.records(epoch).await?))
+        let (era, (_, time)) = (replica.store.era_of_checkpoint(), replica.store.applied());
+        Ok(logged.ok().flatten().or(Some(LastEpoch::new(set, joined, epoch, era, vec![Mark::of_time(time)]))))
     }
 
     /// For a log whose store could not be opened. Its last intact record counts.
     pub async fn of_log(host: &Host, log: Wal, set: ReplicaSet, joined: Joined) -> Option<LastEpoch> {
-        if joined.cluster_version < ClusterVersion::V10 {
-            return None;
+        host.blocking(move || log.range().rev().find_map(|it| LastEpoch::at(&log, Epoch(it), set, joined).ok()?)).await
+    }
+
+    /// Blocks.
+    fn at(log: &Wal, epoch: Epoch, set: ReplicaSet, joined: Joined) -> io::Result<Option<LastEpoch>> {
+        let Some((head, mark)) = log.read(epoch.0, 1)?.first().and_then(|it| Mark::of_record(set, it)) else {
+            return Ok(None);
+        };
+        let mut marks = if head.era.0 == Era::default() { records::marks_before(log, epoch, set) } else { Vec::new() };
+        marks.push(mark);
+        Ok(Some(LastEpoch::new(set, joined, epoch, head.era.0, marks)))
+    }
+
+    fn new(set: ReplicaSet, joined: Joined, epoch: Epoch, era: Era, marks: Vec<Mark>) -> LastEpoch {
+        let has_eras = joined.cluster_version >= ClusterVersion::V10;
+        LastEpoch { set, node: joined.incarnation.node, epoch, era, marks, has_eras }
+    }
+
+    pub async fn check(&self, context: &Context) -> Finding {
+        if self.has_eras {
+            match context.coordinator.check_history(self.epoch, self.era).await {
+                History::Ours => {}
+                History::Foreign => return Finding::Foreign,
+                History::InDoubt => return Finding::InDoubt,
+            }
         }
-        host.blocking(move || log.range().rev().find_map(|it| LastEpoch::of_record(set, &log.read(it, 1).ok()?))).await
+        if self.era == Era::default() { self.compare_records(context).await } else { Finding::Ours }
     }
 
-    fn of_record(set: ReplicaSet, records: &[Bytes]) -> Option<LastEpoch> {
-        let head_of = if matches!(set, ReplicaSet::Group(_)) { group::head_of } else { partition::head_of };
-        head_of(records.first()?).map(|head| LastEpoch(head.epoch, head.era.0))
-    }
-
-    pub async fn check(self, context: &Context) -> History {
-        context.coordinator.check_history(self.0, self.1).await
-    }
-
-    /// For one that is in doubt. Lets the replica go on once it proves to be the cluster's, and returns only if it does not.
-    pub async fn until_disowned(self, context: &Context, replica: &Replica) {
+    /// For one that is in doubt. Returns once it no longer is.
+    pub async fn settle(&self, context: &Context) -> Finding {
         loop {
             sleep(ASK_AGAIN).await;
             match self.check(context).await {
-                History::Ours => break,
-                History::Foreign => return,
-                History::InDoubt => {}
+                Finding::InDoubt => {}
+                finding => return finding,
             }
         }
-        replica.progress.send_modify(|progress| progress.is_in_doubt = false);
-        std::future::pending().await
     }
 }

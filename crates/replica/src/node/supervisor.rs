@@ -11,13 +11,13 @@ use crate::keeper::lineage::Lineage;
 use crate::keeper::poison::Poison;
 use crate::keeper::{Halt, Keeper};
 use crate::messages::ReadLog;
-use crate::node::history::LastEpoch;
+use crate::node::history::{Finding, LastEpoch};
 use crate::partition::digests::{Digests, Doubt};
 use crate::partition::staging::Staging;
 use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
 use bytes::Bytes;
-use epochal_coordinator::{History, Joined};
+use epochal_coordinator::Joined;
 use epochal_events::{Event, emit};
 use epochal_model::{CatchUp, Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::{Wal, is_damage};
@@ -105,7 +105,7 @@ pub(crate) struct Supervisor {
     copying: Countdown,
     /// Set while its own files are of no use.
     needs_copy: AtomicBool,
-    /// Set once the coordinator has found its epochs to be the cluster's. It is not asked again if the replica is reopened.
+    /// Set once its epochs have been found to be the cluster's. It is not asked again if the replica is reopened.
     is_vouched_for: AtomicBool,
     pub slot: RwLock<Slot>,
     /// Loaded before the replica is first opened.
@@ -236,7 +236,14 @@ impl Supervisor {
         let set = self.set;
         let me = self.joined.incarnation.node;
         let mut copier = Copier::new(&self.context, set, me, home, self.joined.sealed).reaching(first);
-        copier.attempt(|chunk| self.throttle(chunk)).await.map(drop)
+        self.attempt_copy(&mut copier).await.map(drop)
+    }
+
+    async fn attempt_copy(&self, copier: &mut Copier<'_>) -> io::Result<Attempt> {
+        let attempt = copier.attempt(|chunk| self.throttle(chunk)).await?;
+        // Only a peer that counts offers a checkpoint.
+        self.is_vouched_for.fetch_or(matches!(attempt, Attempt::Done), Relaxed);
+        Ok(attempt)
     }
 
     /// Opens the replica and keeps it up. Whenever that halts, it decides whether to open it again or to copy it first.
@@ -373,11 +380,7 @@ impl Supervisor {
         self.needs_copy.store(true, Relaxed);
         let mut last_offer = host.now();
         loop {
-            let attempt = if is_log_damaged {
-                copier.drop_log().await
-            } else {
-                copier.attempt(|chunk| self.throttle(chunk)).await
-            };
+            let attempt = if is_log_damaged { copier.drop_log().await } else { self.attempt_copy(&mut copier).await };
             match attempt? {
                 Attempt::Done => return Ok(true),
                 Attempt::Interrupted => last_offer = host.now(),
@@ -393,7 +396,7 @@ impl Supervisor {
     async fn is_of_our_history(&self, log: &Wal) -> bool {
         self.is_vouched_for.load(Relaxed)
             || match LastEpoch::of_log(&self.context.host, log.clone(), self.set, self.joined).await {
-                Some(last) => last.check(&self.context).await == History::Ours,
+                Some(last) => last.check(&self.context).await == Finding::Ours,
                 None => true,
             }
     }
@@ -438,25 +441,35 @@ impl Supervisor {
     }
 
     async fn keep_if_ours(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
-        let last = match LastEpoch::of(replica, self.set, self.joined).await {
-            Ok(Some(last)) if !self.is_vouched_for.load(Relaxed) => last,
-            Ok(_) => return self.keep(replica, doubt).await,
+        let last = match self.is_vouched_for.load(Relaxed) {
+            true => Ok(None),
+            false => LastEpoch::of(replica, self.set, self.joined).await,
+        };
+        let last = match last {
+            Ok(last) => last,
             Err(error) => return error.into(),
         };
-        match last.check(&self.context).await {
-            History::Ours => {
-                self.is_vouched_for.store(true, Relaxed);
-                self.keep(replica, doubt).await
+        let heed = |finding| match finding {
+            Finding::Foreign => Some(Halt::Foreign),
+            Finding::TooOld => Some(Halt::LeftBehind),
+            Finding::Ours | Finding::InDoubt => {
+                self.is_vouched_for.store(finding == Finding::Ours, Relaxed);
+                replica.progress.send_modify(|progress| progress.is_in_doubt = finding == Finding::InDoubt);
+                None
             }
-            History::Foreign => Halt::Foreign,
-            History::InDoubt => {
-                replica.progress.send_modify(|progress| progress.is_in_doubt = true);
-                tokio::select! {
-                    biased;
-                    () = last.until_disowned(&self.context, replica) => Halt::Foreign,
-                    halt = self.keep(replica, doubt) => halt,
-                }
-            }
+        };
+        let finding = match &last {
+            Some(last) => last.check(&self.context).await,
+            None => Finding::Ours,
+        };
+        if let Some(halt) = heed(finding) {
+            return halt;
+        }
+        let disowned = async { heed(last.filter(|_| finding == Finding::InDoubt)?.settle(&self.context).await) };
+        tokio::select! {
+            biased;
+            Some(halt) = disowned => halt,
+            halt = self.keep(replica, doubt) => halt,
         }
     }
 
