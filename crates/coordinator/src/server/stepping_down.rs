@@ -4,8 +4,8 @@
 
 use super::Coordinator;
 use super::ledger::Reached;
-use crate::messages::ReadWatermark;
-use epochal_consensus::Standing;
+use crate::messages::{ReadOverview, ReadWatermark};
+use epochal_consensus::{Seating, Standing, VACATE_AFTER};
 use epochal_model::Epoch;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -15,16 +15,42 @@ use tokio::time::{sleep, timeout};
 const REPORT_TIMEOUT: Duration = Duration::from_millis(600);
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_HANDOVER: Duration = Duration::from_secs(1);
+const MAX_RESEATING: Duration = VACATE_AFTER.saturating_add(Duration::from_secs(1));
+const ASK_AGAIN: Duration = Duration::from_millis(50);
 
 impl Coordinator {
-    /// If this member leads, has another take over, and waits a moment for that.
+    /// Prepares for this member's stop. If it leads, it has another take over, and waits a moment for that.
     pub async fn hand_over(&self) {
+        if timeout(MAX_RESEATING, self.until_seats_are_settled()).await.is_err() {
+            tracing::warn!("this member stops while another's seat is being vacated or given back");
+        }
         if self.leader() == Some(self.me) && self.members.len() > 1 {
             self.consensus.step_down();
             let mut standing = self.standing.clone();
             if timeout(MAX_HANDOVER, standing.wait_for(|it| matches!(it, Standing::Following(Some(_))))).await.is_ok() {
                 tracing::info!("this member has handed the lead over");
             }
+        }
+    }
+
+    /// This member could not come back beside a silent peer that still has its seat. And a peer without one could not stand in for it.
+    async fn until_seats_are_settled(&self) {
+        while self.leader().is_some() {
+            let others = (0..self.members.len()).filter(|&seat| seat != self.me);
+            let is_silent = async |seat: usize| {
+                let answer = timeout(MEMBER_TIMEOUT, self.rpc.call(&self.members[seat], &ReadOverview(u64::MAX))).await;
+                answer.ok().and_then(Result::ok).is_none().then_some(seat)
+            };
+            let silent = Vec::from_iter(join_all(Vec::from_iter(others.map(is_silent))).await.into_iter().flatten());
+            let is_settled = match (self.consensus.seating(), &silent[..]) {
+                (Seating::Full, []) | (_, [_, _]) => true,
+                (Seating::Vacant(seat), &[peer]) => seat == peer,
+                _ => false,
+            };
+            if is_settled {
+                return;
+            }
+            sleep(ASK_AGAIN).await;
         }
     }
 
