@@ -50,13 +50,32 @@ follower try the third too, and each step is proposed when the last is committed
 
 | The story | What happens now |
 | --- | --- |
-| A member is cut off for 5 s, and its successor must at once stand in for another member | It cannot, as before after 30 s. The story is played with cuts of 2 s and 5 s. |
+| A member is cut off for 5 s, and its successor must at once stand in for another member | It could not, until [the successor carried its peers' envelopes](#a-courier). The story is played with cuts of 2 s and 5 s. |
 | A member is killed, the two others lose power, and two of the three come back with seeds that lead to a replaced machine | They did not meet: the two had recovered from the successor, but went on calling the machine at their seed, and only a leader would have told them better. I first took that for the price. Now a member calls the successor that its recovery found, whatever roster the replaced machine gives it, and the story is played both ways. |
 | Three in which an operator's word or an empty disk meets a dead third | They recover sooner than the stories expected. |
 
-On real processes, `member_that_missed_a_successor_answers_stale.py` is the first of those. It now serves nothing until the cut ends, and is an open bug.
+On real processes, `member_that_missed_a_successor_answers_stale.py` is the first of those. It served nothing until the cut ended.
 
 A planned restart costs nothing more: the member needs both peers to come back anyway, and has its seat again two entries later, before it says that it serves.
+
+## A courier
+
+In that story the successor can call both peers. But they cannot call each other, and their name for the seat still leads to the old machine. So the seat was not given back, though all three ran.
+
+| Option | Verdict |
+| --- | --- |
+| The two send a copy of each envelope by way of the returning member | Built first, and the story still failed. I had missed that they cannot call it either. |
+| Each peer syncs a veto of the vacancy, and the returning member then counts at once | Dropped on paper. The veto must name an entry that a snapshot forgets, and every rule for clearing it that I tried let a late entry bring the vacancy back. |
+| The returning member is elected by both peers, and commits on both | Safe as it stands, but it deposes the leader, and the library counts a leader's own vote. |
+| **The returning member calls for the copies, and hands them on** | **Chosen.** It is only a second path for messages, which the models already lose, repeat and delay. |
+
+A peer asks for that while the seat has no vote, and goes on for as long as it cannot connect. Otherwise it would find the member silent, and vacate the seat again at once. A member now logs `Returning` until it has its vote, and only then `Following`.
+The story is strict again. The script waits for `Following` before its second cut, so that cut now comes a few round trips later.
+
+## A planned stop
+
+A crash within 3 s of a zone's silence [cannot be cured](../bugs/c18-a-restart-while-a-zone-is-down.md) by three disks. But SIGTERM need not stop a member at once. It first calls both peers, and waits for up to 4 s until a silent one's seat is vacant, or a returning one has its vote
+(`planned_restart_just_after_a_zone_falls_silent.py`). An ordinary stop takes one round trip more.
 
 ## Checks
 

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use epochal_compat::ClusterVersion;
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Peer, Rpc};
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
 use crate::claims::TenureFile;
+use crate::courier::Courier;
 use crate::seating::Seating;
 use crate::tenure::{Holders, Tenures};
 
@@ -46,6 +48,8 @@ pub enum Standing {
     Failed(String),
     /// It takes part, and believes that the replica at this position in [`Config::peers`] leads.
     Following(Option<usize>),
+    /// The same, but it has no vote until its [seat](Seating) has been given back.
+    Returning(Option<usize>),
     /// It leads, and has applied all that earlier leaders committed.
     Leading,
 }
@@ -100,6 +104,7 @@ pub struct Context {
     pub has_absent_returned: AtomicBool,
     pub holders: watch::Sender<Holders>,
     pub tenure_file: TenureFile,
+    pub courier: Courier,
 }
 
 impl Context {
@@ -118,6 +123,10 @@ impl Context {
 
     pub fn is_alone(&self) -> bool {
         self.config.peers.len() == 1
+    }
+
+    pub fn has_version_10(&self) -> bool {
+        self.rpc.cluster_version() >= ClusterVersion::V10
     }
 
     pub fn holders(&self) -> Holders {

@@ -13,7 +13,7 @@ use crate::image::Image;
 use crate::machine::{ProposeError, StateMachine};
 use crate::tenure::Holders;
 use crate::tuning::KNOCK_TIMEOUT;
-use crate::wire::{Envelope, Fence, Knock, Report, Survey};
+use crate::wire::{Collect, Envelope, Fence, Knock, Report, Survey};
 
 pub type Proposer<S> = oneshot::Sender<Result<<S as StateMachine>::Output, ProposeError>>;
 
@@ -38,6 +38,12 @@ impl<S: StateMachine> Inbox<S> {
             let _ = envelopes.send(Event::Deliver(envelope));
             async {}
         });
+        rpc.serve_with(context, async |context, collect| context.courier.hand_out(collect).await);
+        for peer in context.others() {
+            let (collector, sender) = (context.clone(), sender.clone());
+            let deliver = move |envelope| drop(sender.send(Event::Deliver(envelope)));
+            context.host.spawn(async move { match collector.collect_from(peer, deliver).await {} }).detach();
+        }
         rpc.serve_with(context, move |context, fence: Fence| {
             let (reply, done) = oneshot::channel();
             // A replica on a new machine takes part only once both peers have stopped talking to the old one.
@@ -70,6 +76,7 @@ impl<S: StateMachine> Inbox<S> {
         });
         // An empty disk learns its cluster from the log. Tickets and the fence's address keep other clusters out of that.
         rpc.serve_before_joining::<Envelope>();
+        rpc.serve_before_joining::<Collect>();
         rpc.serve_before_joining::<Fence>();
         rpc.serve_before_joining::<Knock>();
         rpc.serve_before_joining::<Survey>();
@@ -102,7 +109,9 @@ fn with_holders(context: &Context, holders: Holders, report: Report) -> Report {
     if !context.has_tenures() {
         return report;
     }
-    let takes_part = matches!(*context.standing.borrow(), Standing::Following(_) | Standing::Leading);
+    let takes_part = !matches!(*context.standing.borrow(), Standing::Recovering | Standing::Failed(_));
     let (takes_back, lost_peer) = (Since(context.takes_back()), Since(context.lost_peer()));
+    let excluded = context.seating.borrow().excluded().filter(|_| takes_part && context.has_version_10());
+    let report = Report { awaits_courier: Since(excluded), ..report };
     Report { holders: Since(Some(holders)), takes_part: Since(takes_part), takes_back, lost_peer, ..report }
 }

@@ -18,6 +18,7 @@
 mod applier;
 mod claims;
 mod context;
+mod courier;
 mod disk;
 mod image;
 mod inbox;
@@ -100,6 +101,7 @@ impl<S: StateMachine> Consensus<S> {
             has_absent_returned: Default::default(),
             holders: Default::default(),
             tenure_file: Default::default(),
+            courier: Default::default(),
         });
         let (events, inbox) = Inbox::serve(&context);
         let holders = context.holders.subscribe();

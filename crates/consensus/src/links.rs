@@ -11,7 +11,7 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
-use epochal_compat::{ClusterVersion, Since};
+use epochal_compat::Since;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raft::SnapshotStatus;
@@ -37,6 +37,8 @@ pub struct Links<'a> {
     /// Whether we have told the other peer that each is outdone, and whether it has told us so.
     told_outdone: Vec<bool>,
     said_outdone: Vec<bool>,
+    /// The seat that has no vote.
+    excluded: Option<usize>,
     ticks: u64,
     transfers: FuturesUnordered<BoxFuture<'static, (usize, SnapshotStatus)>>,
 }
@@ -68,6 +70,7 @@ impl<'a> Links<'a> {
             told,
             told_outdone: vec![false; context.config.peers.len()],
             said_outdone: vec![false; context.config.peers.len()],
+            excluded: None,
             ticks: 0,
             transfers: FuturesUnordered::new(),
         }
@@ -106,6 +109,9 @@ impl<'a> Links<'a> {
                 self.post(third, Vec::new());
             }
             self.said_outdone[third] = envelope.is_third_outdone.0;
+            if envelope.awaits_courier.0 {
+                self.context.courier.note_request();
+            }
         }
         agrees
     }
@@ -114,7 +120,7 @@ impl<'a> Links<'a> {
     pub fn tick(&mut self) {
         for peer in self.context.others() {
             let third = self.context.third(peer);
-            let is_outdone = self.shares_verdicts() && self.is_outdone(third);
+            let is_outdone = self.context.has_version_10() && self.is_outdone(third);
             let is_news = std::mem::replace(&mut self.told_outdone[third], is_outdone) != is_outdone;
             if is_news || self.ticks.is_multiple_of(GREETING_TICKS) {
                 self.post(peer, Vec::new());
@@ -130,6 +136,7 @@ impl<'a> Links<'a> {
 
     /// Has envelopes say whatever would change the seating.
     pub fn share_contacts(&mut self, seating: Seating) {
+        self.excluded = seating.excluded();
         for peer in self.context.others() {
             let news = if seating.excluded() == Some(peer) { Contact::Heard } else { Contact::Silent };
             let told = if self.contact(peer) == news { news } else { Contact::Unsure };
@@ -141,7 +148,7 @@ impl<'a> Links<'a> {
 
     fn contact(&self, peer: usize) -> Contact {
         let silence = self.ticks - self.heard_at[peer].unwrap_or(0);
-        if self.lags[peer].is_gone {
+        if self.lags[peer].is_gone && !self.only_collects(peer) {
             Contact::Silent
         } else if self.heard_at[peer].is_some() && silence <= 2 * GREETING_TICKS {
             Contact::Heard
@@ -157,20 +164,22 @@ impl<'a> Links<'a> {
         self.lags[peer].ticks(self.ticks) < UNREACHABLE_TICKS
     }
 
-    /// Whether the link to this peer is bad, while the other peer takes part and has a good one.
+    /// Whether the link to this peer is bad, while the other peer votes and has a good one.
     pub fn is_outdone(&self, peer: usize) -> bool {
         let lag = |peer: usize| self.lags[peer].ticks(self.ticks);
-        let is_better = |other| self.contact(other) == Contact::Heard && lag(other) * SLOW_LINK_RATIO <= lag(peer);
+        let votes = |other| self.contact(other) == Contact::Heard && self.excluded != Some(other);
+        let is_better = |other| votes(other) && lag(other) * SLOW_LINK_RATIO <= lag(peer);
         lag(peer) > SLOW_LINK_TICKS && self.context.others().any(is_better)
     }
 
     /// Whether the other peer finds the same, as far as it can tell us.
     pub fn is_outdone_for_both(&self, peer: usize) -> bool {
-        self.is_outdone(peer) && (self.said_outdone[peer] || !self.shares_verdicts())
+        self.is_outdone(peer) && (self.said_outdone[peer] || !self.context.has_version_10())
     }
 
-    fn shares_verdicts(&self) -> bool {
-        self.context.rpc.cluster_version() >= ClusterVersion::V10
+    /// Whether a peer cannot be connected to, but calls for its envelopes.
+    fn only_collects(&self, peer: usize) -> bool {
+        self.lags[peer].is_gone && self.context.courier.is_collecting(peer)
     }
 
     /// Sends each peer its messages in one envelope. Snapshots go apart, so that they hold up nothing else.
@@ -216,9 +225,12 @@ impl<'a> Links<'a> {
 
     fn post_showing(&mut self, held: u64, peer: usize, messages: Vec<Message>) {
         let Some(envelope) = self.envelope(peer, messages) else { return };
+        let (envelope, Context { rpc, config, courier, .. }) = (Envelope { held, ..envelope }, self.context);
         // Raft repeats whatever matters, so the reply is only timed.
-        let call = self.context.rpc.call(&self.context.config.peers[peer], &Envelope { held, ..envelope });
-        self.lags[peer].time(call, self.ticks);
+        self.lags[peer].time(rpc.call(&config.peers[peer], &envelope), self.ticks);
+        if let Some(collector) = [peer].into_iter().chain(self.excluded).find(|&it| courier.is_collecting(it)) {
+            courier.leave_for(collector, peer, envelope);
+        }
     }
 
     fn transfer(&mut self, peer: usize, snapshot: &eraftpb::Message) {
@@ -244,6 +256,9 @@ impl<'a> Links<'a> {
             third: Since(self.told[self.context.third(peer)]),
             tenures: Since(known),
             is_third_outdone: Since(self.told_outdone[self.context.third(peer)]),
+            awaits_courier: Since(
+                self.context.has_version_10() && (self.excluded == Some(peer) || self.only_collects(peer)),
+            ),
         })
     }
 }

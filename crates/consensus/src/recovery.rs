@@ -156,7 +156,14 @@ struct Heard {
 /// Makes both rounds, with every peer but `absent`.
 async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, absent: Option<usize>) -> Heard {
     let (me, survey) = (context.config.me, Survey { last: own.last() });
-    let learn = |reports: &BTreeMap<usize, Report>| reports.values().for_each(|it| context.learn(it.holders().known));
+    let learn = |reports: &BTreeMap<usize, Report>| {
+        for report in reports.values() {
+            context.learn(report.holders().known);
+            if report.awaits_courier.0 == Some(me) {
+                context.courier.note_request();
+            }
+        }
+    };
     let fence = |tenures| Fence { from: me, address: context.rpc.address().to_string(), tenures: Since(tenures) };
     let mut has_fenced = false;
     loop {

@@ -9,7 +9,6 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
 use epochal_events::emit;
 use raft::eraftpb::{ConfState, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
@@ -272,7 +271,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             |&peer: &usize| self.seating.0.excluded() != Some(peer) && self.links.contacts(peer)[0] == Contact::Heard;
         let matched = |&peer: &usize| self.node.raft.prs().get(raft_id(peer)).map(|progress| progress.matched);
         let successor = self.context.others().filter(is_fit).max_by_key(matched);
-        if let Some(peer) = successor.filter(|_| self.context.rpc.cluster_version() >= ClusterVersion::V10) {
+        if let Some(peer) = successor.filter(|_| self.context.has_version_10()) {
             self.node.raft.send_timeout_now(raft_id(peer));
         }
     }
@@ -356,10 +355,12 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             self.applier.note_shared(self.shared_commit());
         }
         self.last_leader = leader.unwrap_or(self.last_leader);
+        let reached = leader.filter(|&leader| self.links.reaches(leader));
         self.context.publish(match self.is_leader() {
             true if self.applier.applied().term == self.node.raft.term => Standing::Leading,
             true => Standing::Following(None),
-            false => Standing::Following(leader.filter(|&leader| self.links.reaches(leader))),
+            false if self.seating.0.excluded() == Some(self.context.config.me) => Standing::Returning(reached),
+            false => Standing::Following(reached),
         });
         Ok(())
     }

@@ -26,11 +26,24 @@ pub struct Envelope {
     pub tenures: Since<9, Tenures>,
     /// Whether the sender's link to the third replica is much worse than that to the receiver.
     pub is_third_outdone: Since<10, bool>,
+    /// Whether the receiver is to [collect](crate::courier) the sender's envelopes.
+    pub awaits_courier: Since<10, bool>,
 }
 
 impl Request for Envelope {
     const METHOD: u16 = 100;
     type Reply = ();
+}
+
+/// "Which envelopes have you [left for me](crate::courier), and for whom is each?" Only a replica of cluster version 10 asks for this call.
+#[derive(Serialize, Deserialize)]
+pub struct Collect {
+    pub from: usize,
+}
+
+impl Request for Collect {
+    const METHOD: u16 = 104;
+    type Reply = Vec<(usize, Envelope)>;
 }
 
 /// Before a claim: "does another process take part at my address?"
@@ -86,6 +99,8 @@ pub struct Report {
     pub takes_back: Since<9, bool>,
     /// The peer that an operator has [given up for good](crate::Config::is_absent_for_good).
     pub lost_peer: Since<9, Option<usize>>,
+    /// The replica without a vote, which is to [collect](crate::courier) this one's envelopes.
+    pub awaits_courier: Since<10, Option<usize>>,
 }
 
 impl Survey {
@@ -104,6 +119,7 @@ impl Survey {
             takes_part: Since(false),
             takes_back: Since(false),
             lost_peer: Since(None),
+            awaits_courier: Since(None),
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Members of the coordinator that change their addresses. With the right seeds, they must always meet again.
 
+use epochal_compat::Supported;
 use epochal_gateway::{Gateway, ReadOptions, Work};
 use epochal_model::{Epoch, Error, Member, NodeState, Roles, Schema, Size};
 use epochal_node::{Config, Node};
 use epochal_platform::{Host, sim::World};
+use epochal_sim::PREVIOUS_BUILD;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
@@ -18,11 +20,17 @@ struct Members {
     world: World,
     machines: [&'static str; 3],
     seeds: [String; 3],
+    build: Supported,
     hosts: [Option<Host>; 3],
     nodes: [Arc<Mutex<Option<Arc<Node>>>>; 3],
 }
 
 impl Members {
+    fn on(world: World, machines: [&'static str; 3], build: Supported) -> Members {
+        let seeds = machines.map(|machine| format!("{machine}:9300"));
+        Members { world, machines, seeds, build, hosts: Default::default(), nodes: Default::default() }
+    }
+
     fn start(&mut self, seat: usize, is_founder: bool) {
         self.start_with(seat, is_founder, false);
     }
@@ -39,7 +47,8 @@ impl Members {
             takes_back,
         };
         self.nodes[seat] = Arc::default();
-        let (host, node) = (self.world.machine(self.machines[seat]).boot(), self.nodes[seat].clone());
+        let (host, node) =
+            (self.world.machine(self.machines[seat]).boot().with_versions(self.build), self.nodes[seat].clone());
         // No story may rest on a wall clock, so they all run backwards.
         self.world.machine(self.machines[seat]).set_wall_clock(DECADES - self.world.elapsed(), -1);
         let process = host.clone();
@@ -115,12 +124,14 @@ impl Process {
 }
 
 fn play(story: impl AsyncFn(&mut Members)) {
+    play_with(Supported::BUILD, story);
+}
+
+fn play_with(build: Supported, story: impl AsyncFn(&mut Members)) {
     for seed in 0..6 {
         World::run(seed, async |world| {
             world.shrink_limits(200);
-            let seeds = ZONES.map(|zone| format!("{zone}:9300"));
-            let mut members =
-                Members { world, machines: ZONES, seeds, hosts: Default::default(), nodes: Default::default() };
+            let mut members = Members::on(world, ZONES, build);
             (0..3).for_each(|seat| members.start(seat, true));
             members.await_serving("to found the cluster").await;
             members.await_snapshot().await;
@@ -172,8 +183,7 @@ fn a_copy_of_a_cluster_serves_beside_the_original_and_does_not_join_it() {
         members.gateway(0).create("original").await.unwrap();
 
         world.machine("b").kill();
-        let seeds = machines.map(|machine| format!("{machine}:9300"));
-        let mut copies = Members { world, machines, seeds, hosts: Default::default(), nodes: Default::default() };
+        let mut copies = Members::on(world, machines, members.build);
         (0..3).for_each(|seat| copies.start(seat, false));
         sleep(10 * SECOND).await;
         members.start(1, false);
@@ -200,8 +210,7 @@ async fn let_a_copy_get_ahead(members: &Members) -> Members {
     for (copy, zone) in machines.iter().zip(ZONES) {
         world.machine(copy).restore_disk(&world.machine(zone).copy_disk());
     }
-    let seeds = machines.map(|machine| format!("{machine}:9300"));
-    let mut copies = Members { world, machines, seeds, hosts: Default::default(), nodes: Default::default() };
+    let mut copies = Members::on(world, machines, members.build);
     for _ in 0..4 {
         (0..3).for_each(|seat| copies.start(seat, false));
         copies.await_serving("as a copy").await;
@@ -230,6 +239,65 @@ fn a_members_disk_from_a_copy_does_not_replace_the_originals_log() {
                 [Ok(true), Ok(false)]
             );
         }
+    });
+}
+
+/// Gives a1 its disk from a copy that ran the last release, which keeps no stamp, so not even an address gives it away. By the
+/// original's `lead` in seconds, that ends beyond the original's last epoch, above its horizon, or below.
+async fn take_in_a_disk_of_version_9(members: &mut Members, lead: i32, restarted: Range<usize>) {
+    let world = members.world.clone();
+    ZONES.iter().for_each(|zone| world.machine(zone).kill());
+    let copies = let_a_copy_get_ahead(members).await;
+    sleep(lead.min(0).unsigned_abs() * SECOND).await;
+    copies.machines.iter().for_each(|machine| world.machine(machine).kill());
+    members.cut_power().await;
+    members.gateway(1).create("shop").await.unwrap();
+    sleep(lead.max(0) as u32 * SECOND).await;
+
+    let dir = world.machine("x").boot().dir();
+    dir.remove("stamp").and_then(|()| dir.sync()).unwrap();
+    world.machine("a").restore_disk(&world.machine("x").copy_disk());
+    restarted.for_each(|seat| members.start(seat, false));
+    for seat in (0..3).cycle().take(50) {
+        sleep(SECOND / 5).await;
+        assert_ne!(members.gateway(seat).sees("shop").await, Ok(false));
+        assert_ne!(members.gateway(seat).sees("copy").await, Ok(true));
+    }
+}
+
+#[test]
+fn nor_does_it_before_the_upgrade_is_finished() {
+    for lead in [-10, 0, 4, 8, 16, 100] {
+        play_with(PREVIOUS_BUILD, async |members| {
+            take_in_a_disk_of_version_9(members, lead, 0..1).await;
+            members.gateway(1).create("meanwhile").await.unwrap();
+            // Only a disk that no log reaches back to is copied anew.
+            match members.nodes[0].lock().as_ref().unwrap().health().state {
+                NodeState::Failed(reason) => assert!(reason.contains("has served in a copy"), "{reason}"),
+                state => assert!(state == NodeState::Serving && lead > 10, "{state:?}"),
+            }
+            members.world.machine("a").wipe();
+            members.cut_power().await;
+            assert_eq!(members.gateway(0).sees("shop").await, Ok(true));
+        });
+    }
+}
+
+#[test]
+fn such_a_disk_gives_no_wrong_answer_though_other_members_restart_with_it() {
+    for (lead, restarted) in [(-30, 0..2), (4, 0..2), (30, 0..2), (-30, 0..3), (4, 0..3), (30, 0..3)] {
+        play_with(PREVIOUS_BUILD, async |members| take_in_a_disk_of_version_9(members, lead, restarted.clone()).await);
+    }
+}
+
+/// journal/cluster-changes/copies-of-a-cluster.md says why this is open.
+#[test]
+#[should_panic(expected = "the members did not meet after a power cut")]
+fn the_cluster_comes_back_once_such_a_disk_is_gone() {
+    play_with(PREVIOUS_BUILD, async |members| {
+        take_in_a_disk_of_version_9(members, 4, 0..3).await;
+        members.world.machine("a").wipe();
+        members.cut_power().await;
     });
 }
 
@@ -414,11 +482,8 @@ fn a_member_that_is_cut_off_just_as_a_successor_registers_makes_no_read_fresh_wi
             world.misdirect("a", "c", "new");
             cut(&world, &["b", "c"], &["a", "new"]);
             sleep(40 * SECOND).await;
-            // A vacant seat cannot stand in for b1's.
-            match members.gateway(0).create("shop").await {
-                Ok(()) => assert_ne!(old.sees("shop").await, Ok(false)),
-                Err(error) => assert!(is_vacated && error.kind == epochal_model::ErrorKind::Unavailable, "{error:?}"),
-            }
+            members.gateway(0).create("shop").await.unwrap();
+            assert_ne!(old.sees("shop").await, Ok(false));
         });
     }
 }

@@ -194,7 +194,7 @@ impl Cluster {
     }
 
     pub fn takes_part(&self, replica: usize) -> bool {
-        matches!(self.standing(replica), Some(Standing::Leading | Standing::Following(_)))
+        matches!(self.standing(replica), Some(Standing::Leading | Standing::Following(_) | Standing::Returning(_)))
     }
 
     pub fn has_failed(&self, replica: usize) -> bool {

@@ -192,7 +192,7 @@ impl Coordinator {
     fn leader(&self) -> Option<usize> {
         match *self.standing.borrow() {
             Standing::Leading => Some(self.me),
-            Standing::Following(leader) => leader,
+            Standing::Following(leader) | Standing::Returning(leader) => leader,
             Standing::Recovering | Standing::Failed(_) => None,
         }
     }

@@ -87,7 +87,7 @@ impl Coordinator {
     fn lack_of_votes(&self, address: impl Fn(usize) -> String) -> Option<String> {
         let excluded = self.consensus.seating().excluded().filter(|&seat| seat != self.me)?;
         let partner = (0..self.members.len()).find(|seat| ![self.me, excluded].contains(seat))?;
-        let is_stuck = *self.standing.borrow() == Standing::Following(None)
+        let is_stuck = matches!(*self.standing.borrow(), Standing::Following(None) | Standing::Returning(None))
             && self.watchdog.misses_leader(self.host.now())
             && !self.rpc.is_responsive(&self.members[partner]);
         let ([me, excluded, awaited], seed) = ([self.me, excluded, partner].map(address), &self.seeds[partner]);
