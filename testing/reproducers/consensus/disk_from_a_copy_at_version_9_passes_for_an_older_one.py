@@ -73,7 +73,7 @@ def body(net):
         node, logged = net[name], len(net[name].log())
         node.kill(), swap_disks(node, net[f"{name}-copy"]), node.start()
         wrong = wrong_answers(net, 6)
-        if not until(lambda: REFUSAL in node.log()[logged:] or net.is_green(), 20):
+        if not until(lambda node=node, logged=logged: REFUSAL in node.log()[logged:] or net.is_green(), 20):
             wrong.add("it neither serves nor says why not")
         if not until(a.takes_writes, 20):
             wrong.add("the original takes no writes")
