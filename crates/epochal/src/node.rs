@@ -59,7 +59,10 @@ pub fn run(settled: Settled) -> Result<()> {
 
     let waiting = signals.handle();
     let mut signals = signals.forever().filter(|&signal| signal != SIGXFSZ);
-    if signals.next() == Some(SIGTERM) {
+    let signal = signals.next();
+    // A supervisor may kill it before it has drained, which is no epoch's fault either.
+    node.prepare_to_exit();
+    if signal == Some(SIGTERM) {
         info!("draining");
         let node = node.clone();
         runtime.spawn(async move {
@@ -71,7 +74,6 @@ pub fn run(settled: Settled) -> Result<()> {
         signals.next();
     }
     info!("stopping");
-    node.prepare_to_exit();
     std::process::exit(0)
 }
 
