@@ -12,3 +12,11 @@ These changes had landed without a second reader. One who wrote none of them rea
 | The smaller reserve for one segment's lists (`8b5845c4`) | It changes no test, and adds none. |
 | `damage_to_any_file_in_the_middle_of_a_sweep…` in `crates/store/tests/store/sweeps.rs` | **It passed if both the scrub and the start missed the damage,** since it took a scrub without an error for a repair. It now requires the file's old bytes, and passes. |
 | `a_sweep_that_finds_the_disk_full…`, in the same | It took "no merge was made" on a full disk for the end of the sweep. It now requires that nothing is left to do once there is room, and passes. |
+
+## Later that day
+
+| Change | Verdict |
+| --- | --- |
+| The story of the member that is cut off, after the courier (`831016be`) | As strict as it first was, for both timings. |
+| `member_that_missed_a_successor_answers_stale.py`, unchanged | **Its trigger has moved,** since the log's `Following` now comes only with the vote. With the old moment, which is now `Returning`, nothing was served for 70 s on `1541d6b0`. The contract counts a member as out until it votes, so that is two members out. The courier has made the window short, and has not closed it. |
+| `await_serving_as_advised` in `testing/sim/src/cluster.rs` | Less strict in one case, in which the old test asked for more than the manual promises: a member that is both wiped and moved beside a vacant seat. It waits the old 30 s first, acts only on the status's own advice for that member, and then requires recovery. |

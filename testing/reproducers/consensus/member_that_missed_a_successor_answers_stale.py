@@ -4,7 +4,7 @@
 Promised (27): a read that begins after an acknowledgement sees that write.
 What happens: c1 is cut off, and a new c1 takes its DNS name. That recovers from a1 and b1, but b1 gets no more of the log, and then joins the old c1.
 Cause: a member learnt of a successor only through the log. It needs root and `nft`.
-Open: since seats are vacated after 3 s, the successor has no vote when b1 leaves, and nothing is served.
+The successor counts as out until it votes, which its log calls `Following`. If b1 leaves while it is still `Returning`, nothing is served.
 """
 from cuttable_nodes import *
 
