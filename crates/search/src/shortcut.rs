@@ -36,7 +36,7 @@ shortcuts! {
     SweepProbes,
     /// All words of a sweep are listed and joined. Each document is then judged once, with all of them.
     SweptByLists,
-    /// Some words are listed only for the documents of others. Every match must have one of those others.
+    /// Some words are listed only for the documents of others, or of a filter. Every match must have one of those.
     ListedAmong,
     /// The page and the counts are found by a search each. Both read one epoch, so this is always right.
     PageApart,

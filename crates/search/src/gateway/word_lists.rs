@@ -14,7 +14,7 @@ use crate::step::{Reply, Request, Terms, unexpected};
 use crate::sweep::{Held, Spell, Spelt};
 use crate::tuning::typos::{MAX_SHORT_TEXT, STANDARD_DEVIATIONS};
 use epochal_compat::ClusterVersion;
-use epochal_model::{Error, FieldId, Fuzzy, GroupId, Query, Seq, Term};
+use epochal_model::{Error, FieldId, FieldKind, Fuzzy, GroupId, Query, Seq, Term};
 use foldhash::HashMap;
 use futures::future::try_join_all;
 use std::cell::RefCell;
@@ -24,6 +24,7 @@ use std::ops::Range;
 /// More would make a step long.
 const TYPOS_IN_A_STEP: usize = 16;
 const TERMS_IN_A_STEP: usize = 128;
+const KEYWORDS_IN_A_STEP: usize = 16;
 /// A group that may have more of the nearest words is asked for so many times as many.
 const SHARE_GROWTH: usize = 4;
 
@@ -76,11 +77,13 @@ impl<G: Groups> Searcher<'_, G> {
         self.groups.cluster_version() >= ClusterVersion::V10
     }
 
-    /// Looks up all of a query's typos together, and the other words of its texts beside them.
+    /// Looks up all of a query's typos together, and the other words of its texts beside them. Typos in several fields will have
+    /// all of their postings joined, so their keywords are counted too, since a rare one spares most of that.
     pub(super) async fn look_up_typos(&self, query: &Query) -> Result<(), Error> {
-        let found = RefCell::new((Vec::new(), Terms::new()));
+        let found = RefCell::new((Vec::new(), Terms::new(), Terms::new()));
+        let is_keyword = |id| field(self.index, id).is_ok_and(|it| it.indexed && it.kind == FieldKind::Keyword);
         holds_throughout(query, &|part| {
-            let (typos, terms) = &mut *found.borrow_mut();
+            let (typos, terms, keywords) = &mut *found.borrow_mut();
             match part {
                 Query::Fuzzy(typo) if field(self.index, typo.field).is_ok_and(|it| it.indexed) => {
                     typos.push(typo.clone())
@@ -88,11 +91,15 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Term(id, word) if is_text(self.index, *id) && terms.len() < TERMS_IN_A_STEP => {
                     terms.push(Term::new(*id, word.as_bytes()))
                 }
+                Query::Term(id, word) if is_keyword(*id) && keywords.len() < KEYWORDS_IN_A_STEP => {
+                    keywords.push(Term::new(*id, word.as_bytes()))
+                }
                 _ => {}
             }
             true
         });
-        let (typos, mut terms) = found.into_inner();
+        let (typos, mut terms, keywords) = found.into_inner();
+        terms.extend(keywords.into_iter().filter(|_| !are_of_one_field(&typos)));
         for some in typos.chunks(TYPOS_IN_A_STEP).filter(|_| self.has_word_lists()) {
             self.spell(some, std::mem::take(&mut terms)).await?;
         }
@@ -117,8 +124,7 @@ impl<G: Groups> Searcher<'_, G> {
         }
         let groups = Vec::from_iter(self.searched_groups());
         let mut terms = self.by_group(terms);
-        let is_of_one_text = typos.iter().all(|typo| typo.field == typos[0].field);
-        let listing = if is_of_one_text { Listing::Rare } else { Listing::None };
+        let listing = if are_of_one_field(typos) { Listing::Rare } else { Listing::None };
         while !open.is_empty() {
             let mut wanted = BTreeMap::<GroupId, Vec<(usize, usize)>>::new();
             for (place, (typo, shares)) in open.iter().enumerate() {
@@ -246,6 +252,10 @@ impl<G: Groups> Searcher<'_, G> {
         };
         try_join_all(Vec::from_iter(steps.into_iter().map(ask))).await
     }
+}
+
+fn are_of_one_field(typos: &[Fuzzy]) -> bool {
+    typos.iter().all(|typo| typo.field == typos[0].field)
 }
 
 fn nearer(a: (f32, &Term), b: (f32, &Term)) -> std::cmp::Ordering {

@@ -56,6 +56,9 @@ fn search_with_typos(random: &mut Random) -> Search {
         Query::Boost(Query::Bool(Bool { should, minimum_should_match, ..Bool::default() }).into(), boost)
     };
     let mut query = Query::Best(texts.iter().zip([3.0, 1.0]).map(in_text).collect(), random.pick(&[0.0, 0.3]));
+    for _ in 0..random.pick(&[0, 1, 1, 2]) * (texts.len() - 1) {
+        query = with_clause(query, Query::Term(FieldId(1), random.word()), random.rng.usize(..4));
+    }
     for _ in 0..random.pick(&[0, 0, 1, 1, 2]) {
         let beside = match random.rng.usize(..5) {
             0 => Query::Term(FieldId(1), random.word()),
@@ -104,6 +107,10 @@ fn check_history(seed: u64, ids: usize, searches: usize, taken: &mut BTreeMap<St
                 let has_walked =
                     traffic.steps.iter().any(|(_, Step(it))| matches!(it, Request::Expand(it) if it.near.is_some()));
                 *taken.entry(if has_walked { "walks" } else { "word lists" }.into()).or_default() += 1;
+                let is_led =
+                    |step: &Request| matches!(step, Request::Sweep(it) if it.pass.condition.possible_seqs().is_some());
+                *taken.entry("a filter's lead".into()).or_default() +=
+                    usize::from(traffic.steps.iter().any(|(_, Step(it))| is_led(it)));
                 traffic.shortcuts.iter().for_each(|it| *taken.entry(format!("{it:?}")).or_default() += 1);
                 named.extend(terms(&traffic).map(|(_, term)| term.clone()).filter(|it| it.field_and_value().is_some()));
                 match random.rng.usize(..4) {
@@ -127,7 +134,7 @@ fn sweeps_are_exact_under_edits_pins_and_splits() {
     println!("{taken:#?}");
     let ways = [Shortcut::SweptByFeatures, Shortcut::SweptByLists, Shortcut::SweepProbes, Shortcut::ListedAmong]
         .map(|it| format!("{it:?}"));
-    for way in ways.iter().map(String::as_str).chain(["walks", "word lists"]) {
+    for way in ways.iter().map(String::as_str).chain(["walks", "word lists", "a filter's lead"]) {
         assert!(taken.get(way) >= Some(&20), "too few took {way}: {taken:?}");
     }
 }

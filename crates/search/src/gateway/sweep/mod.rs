@@ -56,8 +56,24 @@ struct Sweeps<'a, G> {
     collapsed: Collapsed,
     /// By word, how many documents have it.
     holders: Vec<u64>,
+    /// The fewest keywords of which every match has one, with their holders, if those are known.
+    keywords: Option<(u64, Terms)>,
     /// The counting may end at so many matches.
     count_limit: u64,
+}
+
+/// Each group's share of some words, and the only versions that can match, if those are known.
+type Fetched = (Vec<(GroupId, Held)>, Option<Vec<Seq>>);
+
+/// Whose postings have to be fetched for the join.
+struct Wanted {
+    leading: Terms,
+    /// Whether those are a filter's keywords, and not words.
+    is_led_by_filter: bool,
+    /// These are needed only for the documents of the leading.
+    following: Terms,
+    /// About as many postings as would cost the same.
+    postings: u64,
 }
 
 impl<G: Groups> Searcher<'_, G> {
@@ -111,9 +127,18 @@ impl<G: Groups> Searcher<'_, G> {
             let holders = Vec::from_iter(collapsed.words.iter().map(|word| holders(&word.term)));
             (collapsed, holders, is_covered.then_some(listed))
         };
+        let holders_of = |list: ListId| {
+            let learnt = self.learnt.lock();
+            query.list(list).terms.iter().map(|term| learnt.holders(term)).sum::<Option<u64>>().unwrap_or(u64::MAX)
+        };
+        let keywords = collapsed.filters.driver_set(&holders_of).filter(|it| it.0 < u64::MAX);
+        let keywords = keywords
+            .map(|(holders, lists)| (holders, lists.iter().flat_map(|&it| query.list(it).terms.clone()).collect()));
         // The passes of a short list of a filter would probe only for its few postings.
         let of_filter = collapsed.filters.driver_set(&|list| query.list(list).estimate.unwrap_or(u64::MAX));
-        if of_filter.is_some_and(|(it, _)| it.saturating_mul(POSTINGS_PER_FILTERED) < holders.iter().sum()) {
+        if (listed.is_some() || keywords.is_none())
+            && of_filter.is_some_and(|(it, _)| it.saturating_mul(POSTINGS_PER_FILTERED) < holders.iter().sum())
+        {
             return Ok(None);
         }
 
@@ -125,7 +150,7 @@ impl<G: Groups> Searcher<'_, G> {
             true => search.count_up_to.saturating_add(1),
             false => u64::MAX,
         };
-        let sweeps = Sweeps { searcher: self, query, search, collapsed, holders, count_limit };
+        let sweeps = Sweeps { searcher: self, query, search, collapsed, holders, keywords, count_limit };
         if let Some(listed) = listed
             && let Some(found) = sweeps.run(listed, seqs.clone()).await?
         {
@@ -163,10 +188,8 @@ impl<G: Groups> Sweeps<'_, G> {
                 |word: &usize| learnt.shares[&words[*word].term].iter().any(|it| it.1.postings.is_none());
             (Vec::from_iter((0..listed).filter(lacks_postings)), learnt.seqs.clone().unwrap_or_default())
         };
-        let (leading, following) = self.leading_and_following(listed, to_fetch);
-        let [of_leading, of_following] =
-            [&leading, &following].map(|it| it.iter().map(|&it| self.holders[it]).sum::<u64>());
-        let postings = of_leading + of_following / FOLLOWING_PER_LEADING;
+        let wanted = self.wanted(listed, to_fetch);
+        let postings = wanted.postings;
         let ranges =
             cut(&seqs, &used, postings.div_ceil(u64::from(limits.range_postings.max(1)).max(postings / MAX_RANGES)));
         groups.note_plan(&Outline {
@@ -184,13 +207,20 @@ impl<G: Groups> Sweeps<'_, G> {
             if count_limit == 0 && self.search.size == 0 {
                 break;
             }
-            let fetched = self.fetch(&leading, &following, &seqs, &account).await?;
+            let (fetched, among) = self.fetch(&wanted, &seqs, &account).await?;
             if fetched.iter().map(|(_, held)| held.listed()).sum::<usize>() > POSTINGS_OF_A_LONG_JOIN {
                 groups.give_way().await?;
             }
-            let pass = Pass { count_limit, threshold: merged.hits.last().cloned(), seqs, ..self.pass() };
+            let mut pass = Pass { count_limit, threshold: merged.hits.last().cloned(), seqs, ..self.pass() };
+            let bytes_of_a_step =
+                words.len() * size_of::<Word>() + pass.bytes() + among.as_deref().map_or(0, size_of_val);
+            match among {
+                Some(among) if among.is_empty() => continue,
+                Some(among) => pass.condition = Condition::all([Condition::among(among.into()), pass.condition]),
+                None => {}
+            }
             let steps = self.steps(listed, fetched, pass, &used, &account)?;
-            account.charge(steps.len() * (words.len() * size_of::<Word>() + self.pass().bytes()))?;
+            account.charge(steps.len() * bytes_of_a_step)?;
             let send = async |(group, sweep): (GroupId, Sweep)| {
                 let reply = self.searcher.ask(group, Request::Sweep(sweep.into())).await?;
                 account.charge(reply.bytes().saturating_mul(COPIES_IN_A_MERGE))?;
@@ -220,49 +250,50 @@ impl<G: Groups> Sweeps<'_, G> {
         Ok(Some(merged.found(self.search, self.count_limit)))
     }
 
-    /// Parts the words that have to be fetched. If every match has one of a few short lists, those *lead*, all of their words are
-    /// given, and the others need be fetched only for their documents.
-    fn leading_and_following(&self, listed: usize, to_fetch: Vec<usize>) -> (Vec<usize>, Vec<usize>) {
+    /// Parts the words that have to be fetched. If every match has one of a few short lists, of words or of a filter, those *lead*.
+    /// All of their postings are fetched, and the others' only for their documents.
+    fn wanted(&self, listed: usize, to_fetch: Vec<usize>) -> Wanted {
         let Collapsed { formula, words, .. } = &self.collapsed;
+        let terms = |some: &[usize]| Terms::from_iter(some.iter().map(|&it| words[it].term.clone()));
+        let holders = |some: &[usize]| some.iter().map(|&it| self.holders[it]).sum::<u64>();
         let mut postings = [0; Formula::MAX_LISTS];
         for (word, holders) in words.iter().zip(&self.holders) {
             word.uses.iter().for_each(|&(list, _)| postings[usize::from(list)] += holders);
         }
-        let (of_leading, lists) = formula.cheapest(&|list| postings[list]);
+        let (of_words, lists) = formula.cheapest(&|list| postings[list]);
         let leads = |word: &usize| bits_of(&words[*word].uses) & lists != 0;
-        let following = Vec::from_iter(to_fetch.iter().copied().filter(|word| !leads(word)));
-        let of_following: u64 = following.iter().map(|&word| self.holders[word]).sum();
+        let filter = self.keywords.clone().filter(|(holders, _)| *holders < of_words);
+        let is_led_by_filter = filter.is_some();
+        let following = Vec::from_iter(to_fetch.iter().copied().filter(|word| is_led_by_filter || !leads(word)));
+        let (of_leading, leading) =
+            filter.unwrap_or_else(|| (of_words, terms(&Vec::from_iter((0..listed).filter(leads)))));
         let least =
             of_leading.saturating_add(self.searcher.groups.limits().short_list.into()) * MIN_FOLLOWING_PER_LEADING;
-        if listed < words.len() || of_following < least {
-            return (to_fetch, Vec::new());
+        if listed < words.len() || holders(&following) < least {
+            let (leading, postings) = (terms(&to_fetch), holders(&to_fetch));
+            return Wanted { leading, is_led_by_filter: false, following: Terms::new(), postings };
         }
         Shortcut::ListedAmong.note();
-        ((0..listed).filter(leads).collect(), following)
+        let postings = of_leading + holders(&following) / FOLLOWING_PER_LEADING;
+        Wanted { leading, is_led_by_filter, following: terms(&following), postings }
     }
 
-    /// The postings of some words within some seqs.
-    async fn fetch(
-        &self,
-        leading: &[usize],
-        following: &[usize],
-        seqs: &Range<Seq>,
-        account: &Account,
-    ) -> Result<Vec<(GroupId, Held)>, Error> {
-        let terms = |words: &[usize]| Terms::from_iter(words.iter().map(|&it| self.collapsed.words[it].term.clone()));
-        let mut fetched = self.searcher.shares_of(terms(leading), Listing::All(seqs.clone(), None)).await?;
-        if !following.is_empty() {
+    /// The words' postings within some seqs. If a filter leads, they are whole only for its versions, which come too.
+    async fn fetch(&self, wanted: &Wanted, seqs: &Range<Seq>, account: &Account) -> Result<Fetched, Error> {
+        let mut fetched = self.searcher.shares_of(wanted.leading.clone(), Listing::All(seqs.clone(), None)).await?;
+        let mut among = Vec::new();
+        if !wanted.following.is_empty() {
             account.charge(fetched.iter().map(|(_, held)| held.listed()).sum::<usize>() * 2 * size_of::<Seq>())?;
-            let mut among = Vec::new();
             for (seqs, _) in fetched.iter().flat_map(|(_, held)| held.postings.iter().flatten()) {
                 among.extend(seqs.unpack()?);
             }
             among.sort_unstable();
             among.dedup();
+            fetched.retain(|_| !wanted.is_led_by_filter);
             let listing = Listing::All(seqs.clone(), Some(PackedSeqs::new(&among)));
-            fetched.extend(self.searcher.shares_of(terms(following), listing).await?);
+            fetched.extend(self.searcher.shares_of(wanted.following.clone(), listing).await?);
         }
-        Ok(fetched)
+        Ok((fetched, wanted.is_led_by_filter.then_some(among)))
     }
 
     /// A word drives if a document could match by it and the later words that it can know of.

@@ -185,7 +185,11 @@ impl<'a, P: Peers> Sweeping<'a, P> {
         self.sightings.begin(source, places.clone());
         self.sightings.read(&list.sieve, &self.hosted[source.driver], self.word_shift, self.is_scored);
         self.work += 8 + places.len() as u64 / CODES_PER_ROW + self.sightings.len() as u64 / 4;
-        let (matches, owned) = self.sightings.judge(&self.sweep.formula, &source.ceded);
+        let (mut matches, mut owned) = self.sightings.judge(&self.sweep.formula, &source.ceded);
+        if let Some(seqs) = self.sweep.pass.condition.possible_seqs().filter(|_| !matches.is_empty()) {
+            matches = list.sieve.among(seqs, &matches);
+            owned = owned & &matches;
+        }
 
         let mut uncounted = if self.counters.total.missing() > 0 { owned.clone() } else { Masks::NONE };
         while !uncounted.is_empty() && self.counters.total.missing() > 0 {
