@@ -232,11 +232,25 @@ impl<'a> Client<'a> {
         words.join(" ")
     }
 
+    /// It is near some of the common words, or near many of the rare ones, which come and go.
+    fn draw_typo(&self) -> epochal_model::Fuzzy {
+        let dice = &self.simulation.dice;
+        let word = match dice.one_in(2) {
+            true => dice.pick(&["olk", "ord", "lane", "tabel"]).to_string(),
+            false => format!("w{}", dice.within(10..5000)),
+        };
+        let (edits, fixed, max_words) = (dice.within(1..3) as u8, dice.within(0..2), *dice.pick(&[3, 10, 50]));
+        epochal_model::Fuzzy { field: TITLE, word, edits, swaps: true, fixed, max_words }
+    }
+
     fn draw_search(&self) -> Search {
         let dice = &self.simulation.dice;
         let words = |most: usize| {
             let first = dice.within(0..WORDS.len());
-            let word = |step: usize| Query::Term(TITLE, WORDS[(first + step) % WORDS.len()].into());
+            let word = |step: usize| match self.simulation.cluster.shape.has_typos && !dice.one_in(3) {
+                true => Query::Fuzzy(self.draw_typo()),
+                false => Query::Term(TITLE, WORDS[(first + step) % WORDS.len()].into()),
+            };
             (0..dice.within(1..most + 1)).map(word).collect()
         };
         let mut clauses = match dice.within(0..5) {

@@ -3,8 +3,8 @@
 use crate::history::{Lookup, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, TITLE};
 use epochal_model::{
-    Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, LogTime, Query, Search, Seq, SortBy, TermsResult,
-    Total, Value, Written, number,
+    Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, Fuzzy, LogTime, Query, Search, Seq, SortBy,
+    TermsResult, Total, Value, Written, number,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -185,7 +185,8 @@ impl Reference {
     fn scorer<'a>(&self, query: &'a Query) -> Scorer<'a> {
         match query {
             Query::All => Box::new(|_| Some(1.0)),
-            Query::Term(TITLE, word) => self.bm25(word),
+            Query::Term(TITLE, word) => self.bm25(word, self.holders(word)),
+            Query::Fuzzy(typo) => self.any_spelling(typo),
             Query::Term(CATEGORY, category) => Box::new(move |listing| (listing.category == *category).then_some(0.0)),
             &Query::NumberRange(_, low, high) => Box::new(move |it| (low..=high).contains(&it.price).then_some(0.0)),
             Query::Script(_) => Box::new(|listing| (listing.price % 2 == 0).then_some(0.0)),
@@ -206,18 +207,40 @@ impl Reference {
         }
     }
 
+    fn holders(&self, word: &str) -> usize {
+        self.live().filter(|(_, listing)| listing.title.split(' ').any(|it| it == word)).count()
+    }
+
+    /// The nearest words add up, each as if it were as common as the commonest of them.
+    fn any_spelling<'a>(&self, typo: &'a Fuzzy) -> Scorer<'a> {
+        let words = BTreeSet::from_iter(self.live().flat_map(|(_, listing)| listing.title.split_whitespace()));
+        let with_likeness = |word: &str| {
+            let edits = strsim::osa_distance(word, &typo.word);
+            let is_near = edits <= typo.edits.into() && word.starts_with(&typo.word[..typo.fixed]);
+            is_near.then(|| (1.0 - edits as f64 / word.len().min(typo.word.len()) as f64, word.to_owned()))
+        };
+        let mut nearest = Vec::from_iter(words.into_iter().filter_map(with_likeness));
+        nearest.sort_by(|a, b| b.0.total_cmp(&a.0));
+        nearest.truncate(typo.max_words);
+        let holders = nearest.iter().map(|(_, word)| self.holders(word)).max().unwrap_or(0);
+        let scorers =
+            Vec::from_iter(nearest.iter().map(|(likeness, word)| (likeness.max(0.0), self.bm25(word, holders))));
+        Box::new(move |listing| {
+            scorers.iter().filter_map(|(likeness, scorer)| Some(likeness * scorer(listing)?)).reduce(|a, b| a + b)
+        })
+    }
+
     /// A score depends on every document, so it gives away a wrong snapshot even where the hits do not.
-    fn bm25<'a>(&self, word: &'a str) -> Scorer<'a> {
+    fn bm25(&self, word: &str, holders: usize) -> Scorer<'static> {
+        let (word, holders) = (word.to_owned(), holders as f64);
         let count = move |listing: &Listing| {
             let words = listing.title.split(' ');
             words.fold((0.0, 0.0), |(frequency, length), it| (frequency + f64::from(it == word), length + 1.0))
         };
         let mut documents = 0.0;
-        let mut holders = 0.0;
         let mut words = 0.0;
-        for (frequency, length) in self.live().map(|(_, listing)| count(listing)) {
+        for (_, length) in self.live().map(|(_, listing)| count(listing)) {
             documents += 1.0;
-            holders += f64::from(frequency > 0.0);
             words += length;
         }
         let rarity = f64::ln(1.0 + (documents - holders + 0.5) / (holders + 0.5));

@@ -23,6 +23,7 @@ pub struct Shape {
     pub(crate) memory: Option<usize>,
     pub(crate) has_varied_titles: bool,
     pub(crate) has_scripts: bool,
+    pub(crate) has_typos: bool,
     /// Whether a copy of its disks is started beside it.
     pub(crate) is_copied: bool,
     /// Whether members change their addresses while a seat is vacant.
@@ -65,6 +66,7 @@ impl Shape {
             memory: None,
             has_varied_titles: false,
             has_scripts: false,
+            has_typos: false,
             is_copied: false,
             relocates: false,
             replaces: false,
@@ -90,6 +92,11 @@ impl Shape {
     /// Half of the edits are sales by a script, and searches filter and aggregate by scripts.
     pub fn with_scripts(self) -> Shape {
         Shape { has_scripts: true, ..self }
+    }
+
+    /// Titles are [varied](Self::with_varied_titles), and most words of searches are fuzzy.
+    pub fn with_typos(self) -> Shape {
+        Shape { has_typos: true, ..self.with_varied_titles() }
     }
 
     /// The cluster chooses the number of its groups, as nodes come and go.

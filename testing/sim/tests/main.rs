@@ -33,6 +33,7 @@ mod stepping_down;
 mod tail;
 mod timeouts;
 mod traps;
+mod typos;
 mod upgrades;
 mod waves;
 
