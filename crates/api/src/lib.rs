@@ -27,7 +27,7 @@ pub mod warnings;
 mod write;
 
 pub use manage::backup::{
-    LATE_INDEX_OPTIONS, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, definition as backup_definition,
+    LATE_INDEX_OPTIONS, LATE_INDEX_PREFIXES, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, definition as backup_definition,
     render_page as backup_page, templates as backup_templates,
 };
 pub use manage::definition::check as check_definition;

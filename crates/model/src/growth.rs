@@ -149,6 +149,8 @@ impl Schema {
         for field in change.fields {
             match self.find(&field.name) {
                 Some((_, known)) if known.is_defined_as(&field) => {}
+                // A text keeps the prefixes that it was made with. Its documents so far would be missing from any others.
+                _ if field.text_of_word_prefixes().is_some_and(|text| self.find(text).is_some()) => {}
                 Some(_) => {
                     return Err(ErrorKind::IllegalArgument.because(format!(
                         "mapper [{}] cannot be changed: its type and parameters are fixed once it is mapped",

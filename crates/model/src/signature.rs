@@ -96,7 +96,7 @@ impl Schema {
     /// so the first few carry that of the first text. Fields are only ever appended, so a field's source never changes
     /// once it has one.
     pub fn signature_sources(&self) -> impl Iterator<Item = Option<FieldId>> {
-        let is_text = |field: &Field| field.indexed && field.kind == FieldKind::Text;
+        let is_text = |field: &Field| field.indexed && field.kind == FieldKind::Text && !field.is_of_word_prefixes();
         let first_text = self.iter().find(|(_, field)| is_text(field)).map(|(id, _)| id);
         let mut facets = 0;
         self.iter().map(move |(id, field)| {

@@ -2,6 +2,7 @@
 use crate::{Field, FieldOption, SourceFilter};
 use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A type of OpenSearch's that differs from its field's kind in how values are read, or in what may be asked of them.
@@ -34,6 +35,9 @@ pub enum Variety {
     Prefixes(u8),
     /// A long that is 0 where a document has a vector. Its one term is the vector's [cell](crate::Cell). From cluster version 10.
     Vector,
+    /// The multi-field of a text with `index_prefixes`, which has the first characters of each word, from so many to so
+    /// many. It only makes searches of the text quicker, and no client can name it. From cluster version 10.
+    WordPrefixes(u8, u8),
 }
 
 impl Variety {
@@ -53,7 +57,7 @@ impl Variety {
 
     /// Whether it comes with its parent, and is in no mapping that a client sees.
     pub fn is_generated(self) -> bool {
-        matches!(self, Variety::IpOrder | Variety::Shingles(_) | Variety::Prefixes(_))
+        matches!(self, Variety::IpOrder | Variety::Shingles(_) | Variety::Prefixes(_) | Variety::WordPrefixes(..))
     }
 }
 
@@ -70,6 +74,24 @@ impl Field {
     /// Whether it holds [`Variety::Prefixes`].
     pub fn is_of_prefixes(&self) -> bool {
         matches!(self.variety(), Some(Variety::Prefixes(_)))
+    }
+
+    /// Whether it holds [`Variety::WordPrefixes`].
+    #[inline]
+    pub fn is_of_word_prefixes(&self) -> bool {
+        matches!(self.variety(), Some(Variety::WordPrefixes(..)))
+    }
+
+    /// The name of the text whose [`Variety::WordPrefixes`] it holds.
+    pub fn text_of_word_prefixes(&self) -> Option<&str> {
+        self.name.strip_suffix("._index_prefix").filter(|_| self.is_of_word_prefixes())
+    }
+
+    /// The lengths that its `index_prefixes` names, if it has that option.
+    pub fn index_prefixes(&self) -> Option<(u8, u8)> {
+        self.options
+            .iter()
+            .find_map(|it| if let FieldOption::IndexPrefixes(min, max) = *it { Some((min, max)) } else { None })
     }
 
     /// The name of the `search_as_you_type` that it is, or that it comes with.
@@ -122,6 +144,15 @@ impl crate::Schema {
     pub fn prefix_field(&self, field: &Field) -> Option<crate::FieldId> {
         let (id, found) = self.find(&format!("{}._index_prefix", field.search_box()?))?;
         found.is_of_prefixes().then_some(id)
+    }
+
+    /// The field of a text's [`Variety::WordPrefixes`], with how many characters those have. Those are as the text was made,
+    /// whatever its option has been changed to since.
+    pub fn word_prefixes(&self, text: &Field) -> Option<(crate::FieldId, RangeInclusive<usize>)> {
+        text.index_prefixes()?;
+        let (id, found) = self.find(&format!("{}._index_prefix", text.name))?;
+        let Variety::WordPrefixes(min, max) = found.variety()? else { return None };
+        Some((id, min.into()..=max.into()))
     }
 }
 

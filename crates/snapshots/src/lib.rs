@@ -35,8 +35,8 @@ mod timeline;
 
 pub use endpoints::Snapshots;
 pub use mappings::{
-    last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules, with_first_options,
-    withheld_aliases,
+    has_late_options, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules,
+    with_first_options, withheld_aliases,
 };
 pub use restore::{ONLY_ADDS_HEADER, is_saved_template};
 pub use s3::CheckedClient;

@@ -1,6 +1,6 @@
 //! The mappings, the limits and the aliases that an index goes through while it is filled.
 
-use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, flatten_settings};
+use epochal_api::{LATE_INDEX_OPTIONS, LATE_INDEX_PREFIXES, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, flatten_settings};
 use epochal_model::{FillPhase, Schema};
 use serde_json::{Map, Value as Json, json};
 use std::collections::BTreeSet;
@@ -65,25 +65,36 @@ pub fn suspend_rules(mappings: &Json) -> (Json, FillPhase) {
 }
 
 const CHILDREN: [&str; 2] = ["properties", "fields"];
+const LATE: [&str; 2] = [LATE_INDEX_OPTIONS, LATE_INDEX_PREFIXES];
 
 /// A mapping with the `index_options` that the fields of a saved definition were made with. Those decide for good how a field
-/// counts its lengths, so it must be made with them again, and then be given its own.
+/// counts its lengths, so it must be made with them again, and then be given its own. Likewise a text that has no terms for its
+/// `index_prefixes` is made without, since the index may have no room for their field, nor a document for their cost.
 pub fn with_first_options(mut mapping: Json, definition: &Json) -> Json {
-    fn undo(parent: &mut Json, prefix: &str, late: &BTreeSet<&str>) {
+    fn undo(parent: &mut Json, prefix: &str, late: &[BTreeSet<&str>; 2]) {
+        let [options, prefixes] = late;
         for key in CHILDREN {
             for (name, child) in parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flatten() {
                 let name = format!("{prefix}{name}");
-                if let Some(field) = child.as_object_mut().filter(|_| late.contains(&*name))
+                if let Some(field) = child.as_object_mut().filter(|_| options.contains(&*name))
                     && field.remove("index_options").is_none()
                 {
                     field.insert("index_options".into(), "docs".into());
+                }
+                if let Some(field) = child.as_object_mut().filter(|_| prefixes.contains(&*name)) {
+                    field.remove("index_prefixes");
                 }
                 undo(child, &(name + "."), late);
             }
         }
     }
-    undo(&mut mapping, "", &names(&definition[LATE_INDEX_OPTIONS]).collect());
+    undo(&mut mapping, "", &LATE.map(|key| names(&definition[key]).collect()));
     mapping
+}
+
+/// Whether [`with_first_options`] changes anything.
+pub fn has_late_options(definition: &Json) -> bool {
+    LATE.iter().any(|key| definition.get(key).is_some())
 }
 
 /// The aliases for the fill of a saved index.

@@ -85,6 +85,7 @@ pub use structured::{Completion, GAP, completion_keys, completions, context_term
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
 };
+pub use varieties::has_late_prefixes;
 pub use word_order::Occurrence;
 pub use words::words;
 

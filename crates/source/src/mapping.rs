@@ -86,7 +86,8 @@ pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingC
 /// since older fields must go on being searched as they were, and an older gateway must search a new one alike.
 pub fn prefer_default_search(analyzers: &Analyzers, field: &mut Field) {
     let is_defined = has_default_search(analyzers);
-    if is_defined && field.kind == FieldKind::Text && field.analyzer.is_some() && field.search_analyzer().is_none() {
+    let is_searched = field.kind == FieldKind::Text && !field.is_of_word_prefixes();
+    if is_defined && is_searched && field.analyzer.is_some() && field.search_analyzer().is_none() {
         field.options.push(FieldOption::SearchAnalyzer("default_search".into()));
         field.options.sort_unstable();
     }

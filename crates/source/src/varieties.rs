@@ -148,8 +148,26 @@ pub(crate) fn generated(schema: &Schema, parent: &Field) -> Vec<Field> {
             });
             (2..=most).map(|size| child(&format!("_{size}gram"), Variety::Shingles(size))).chain(prefixes).collect()
         }
+        // The records of nested objects have every word, and the words of an older index are fixed.
+        None if parent.indexed
+            && schema.analyzers.are_of_version_10.0
+            && schema.nested_around(&parent.path).is_none() =>
+        {
+            let prefixes = parent.index_prefixes().map(|(min, max)| {
+                let mut field = child("_index_prefix", Variety::WordPrefixes(min, max));
+                field.options.retain(|option| matches!(option, FieldOption::Variety(_) | FieldOption::NullValue(_)));
+                field
+            });
+            prefixes.into_iter().collect()
+        }
         _ => Vec::new(),
     }
+}
+
+/// Whether a text would get other prefixes than it has, were it made anew with its present `index_prefixes`.
+pub fn has_late_prefixes(schema: &Schema, text: &Field) -> bool {
+    let is_missing = |wanted: &Field| schema.find(&wanted.name).is_none_or(|(_, it)| it.variety() != wanted.variety());
+    text.index_prefixes().is_some() && generated(schema, text).iter().any(is_missing)
 }
 
 /// Adds to a field's definition what [`read_parameter`] takes, and removes what its type implies.

@@ -76,7 +76,10 @@ pub async fn more_like_this(corpus: Corpus<'_>, mut options: Object) -> Result<Q
 }
 
 fn has_words(field: &Field) -> bool {
-    field.indexed && !field.flat && matches!(field.kind, FieldKind::Text | FieldKind::Keyword)
+    field.indexed
+        && !field.flat
+        && !field.is_of_word_prefixes()
+        && matches!(field.kind, FieldKind::Text | FieldKind::Keyword)
 }
 
 fn fields_with_words(schema: &Schema) -> Vec<FieldId> {

@@ -24,10 +24,11 @@ const STANDSTILL_PREFIX: &str = "at-";
 pub const SETTINGS_LEFT_BEHIND: [&str; 6] =
     ["blocks", "creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
 
-/// In a saved definition, these list the names that its fill reserves, and the fields whose `index_options` were changed
-/// after they were made. Few have either, and earlier releases pass over both.
+/// In a saved definition, these list the names that its fill reserves, and the fields whose `index_options` or `index_prefixes`
+/// were changed after they were made. Few have any, and earlier releases pass over them.
 pub const RESERVED_ALIASES: &str = "reserved_aliases";
 pub const LATE_INDEX_OPTIONS: &str = "late_index_options";
+pub const LATE_INDEX_PREFIXES: &str = "late_index_prefixes";
 
 /// What a backup's id stands for.
 #[derive(Clone, Copy)]
@@ -135,11 +136,14 @@ pub fn definition<'a>(
     if let Some(names) = reserved.get(&index.id) {
         definition[RESERVED_ALIASES] = json!(names);
     }
-    let is_late = |it: &&Field| it.has(&FieldOption::NoFrequencies) != it.has(&FieldOption::CountsDistinctWords);
-    let late = Vec::from_iter(index.schema.fields.iter().filter(is_late).map(|field| &field.name));
-    if !late.is_empty() {
-        definition[LATE_INDEX_OPTIONS] = json!(late);
-    }
+    let mut list = |key: &str, is_late: &dyn Fn(&Field) -> bool| {
+        let late = Vec::from_iter(index.schema.fields.iter().filter(|it| is_late(it)).map(|field| &field.name));
+        if !late.is_empty() {
+            definition[key] = json!(late);
+        }
+    };
+    list(LATE_INDEX_OPTIONS, &|it| it.has(&FieldOption::NoFrequencies) != it.has(&FieldOption::CountsDistinctWords));
+    list(LATE_INDEX_PREFIXES, &|it| epochal_source::has_late_prefixes(&index.schema, it));
     definition
 }
 

@@ -94,7 +94,9 @@ fn capabilities(index: &Index, patterns: &[Pattern], meter: Meter) -> Result<BTr
     let mut found = BTreeMap::new();
     for field in &index.schema.fields {
         meter.check_time()?;
-        if field.variety() == Some(Variety::IpOrder) || !patterns.iter().any(|pattern| pattern.fits(&field.name)) {
+        if matches!(field.variety(), Some(Variety::IpOrder | Variety::WordPrefixes(..)))
+            || !patterns.iter().any(|pattern| pattern.fits(&field.name))
+        {
             continue;
         }
         for (dot, _) in field.path.match_indices('.') {

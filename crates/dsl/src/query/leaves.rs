@@ -339,7 +339,9 @@ fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) ->
 }
 
 pub fn is_searchable(field: &Field) -> bool {
-    let is_opaque = |it: Variety| it.is_structured() || matches!(it, Variety::Binary | Variety::IpOrder);
+    let is_opaque = |it: Variety| {
+        it.is_structured() || matches!(it, Variety::Binary | Variety::IpOrder | Variety::WordPrefixes(..))
+    };
     (field.indexed || field.doc_values) && !field.variety().is_some_and(is_opaque)
 }
 

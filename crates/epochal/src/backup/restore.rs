@@ -7,13 +7,13 @@ use crate::fill::{FillOptions, Job, OwnIndex, finish};
 use crate::import::{Lines, Loader, progress_bar, text_of};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
+use epochal_api::RESERVED_ALIASES;
 use epochal_api::shared::{IGNORES_ROUTING_HEADER, SAVED_RULES_HEADER};
-use epochal_api::{LATE_INDEX_OPTIONS, RESERVED_ALIASES};
 use epochal_compat::ClusterVersion;
 use epochal_model::{FillPhase, Pattern};
 use epochal_snapshots::{
-    is_saved_template, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits, suspend_rules,
-    with_first_options, withheld_aliases,
+    has_late_options, is_saved_template, last_settings, only_reserves, restore_rules, saved_aliases, suspend_limits,
+    suspend_rules, with_first_options, withheld_aliases,
 };
 use indicatif::ProgressBar;
 use serde::Deserialize;
@@ -259,7 +259,7 @@ fn add_fields(
     mapping: &Value,
     phase: FillPhase,
 ) -> Result<()> {
-    if index.definition.get(LATE_INDEX_OPTIONS).is_some() {
+    if has_late_options(&index.definition) {
         set_mapping(gateways, job, own, &with_first_options(mapping.clone(), &index.definition), FillPhase::Closed)?;
     }
     set_mapping(gateways, job, own, mapping, phase)

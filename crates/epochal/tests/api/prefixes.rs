@@ -76,3 +76,54 @@ fn a_prefix_stands_for_as_many_words_as_max_expansions_says() {
         }
     }
 }
+
+#[test]
+fn a_new_index_has_its_index_prefixes_as_terms_that_no_client_sees() {
+    let server = Server::start();
+    let client = server.client();
+    let mapping = |title: Value| json!({"properties": {"title": title, "name": {"type": "text", "copy_to": "title"}}});
+    let indexed = mapping(json!({"type": "text", "index_prefixes": {"min_chars": 2, "max_chars": 4}}));
+    let titles = ["oak crate", "Oak Cupboard", "oaken cup", "çüpé of oak", "c", ""];
+    for (index, mappings) in [("plain", mapping(json!({"type": "text"}))), ("indexed", indexed.clone())] {
+        client.put(&format!("/{index}"), json!({"mappings": mappings})).ok();
+        let documents = titles.map(|it| json!({"title": it})).into_iter().chain([json!({"name": "oak cupola"})]);
+        let lines = documents.zip(0..).flat_map(|(document, id)| [json!({"index": {"_id": id.to_string()}}), document]);
+        assert_eq!(client.post_lines(&format!("/{index}/_bulk"), lines).ok()["errors"], false);
+        client.put(&format!("/{index}/_doc/0"), json!({"title": ["elm", "oak cube"]})).ok();
+    }
+    let search = |index: &str, query: &Value| {
+        let highlight = json!({"fields": {"*": {"no_match_size": 9}}});
+        let body = json!({"query": query, "highlight": highlight, "fields": ["*"], "profile": true});
+        let mut answer = client.post(&format!("/{index}/_search"), body).ok();
+        let shown = |hit: &Value| ["_id", "_score", "highlight", "fields"].map(|key| hit[key].clone());
+        (Vec::from_iter(hits(&answer).iter().map(shown)), answer["profile"]["plans"].take().to_string())
+    };
+    for text in ["c", "cu", "cr", "cup", "cupb", "cupbo", "çü", "çüpé", "oak c", "oak cu", "oak cupo", "oak cupol"]
+    {
+        for query in [
+            json!({"match_bool_prefix": {"title": {"query": text, "operator": "and"}}}),
+            json!({"multi_match": {"query": text, "type": "bool_prefix"}}),
+            json!({"multi_match": {"query": text}}),
+            json!({"bool": {"must_not": {"prefix": {"title": text}}}}),
+            json!({"more_like_this": {"like": text, "min_term_freq": 1, "min_doc_freq": 1}}),
+        ] {
+            assert_eq!(search("indexed", &query).0, search("plain", &query).0, "{query}");
+        }
+    }
+    let (found, plans) = search("indexed", &json!({"prefix": {"title": "cup"}}));
+    assert!(found.len() == 3 && plans.contains("drive title._index_prefix:cup"), "{found:?} {plans}");
+    assert!(!client.get("/indexed/_field_caps?fields=*").ok().to_string().contains("_index_prefix"));
+
+    // A text keeps the terms that it was made with, or its lack of them, whatever becomes of its option.
+    let prefixes = ["c", "cu", "cup", "cupb", "cupbo"].map(|it| json!({"prefix": {"title": it}}));
+    let before = prefixes.each_ref().map(|query| search("plain", query).0);
+    for option in [json!({"min_chars": 2, "max_chars": 4}), json!({"min_chars": 1}), Value::Null, json!({})] {
+        for index in ["plain", "indexed"] {
+            client.put(&format!("/{index}/_mapping"), mapping(json!({"type": "text", "index_prefixes": option}))).ok();
+            assert_eq!(prefixes.each_ref().map(|query| search(index, query).0), before, "{index} with {option}");
+        }
+        assert!(!search("plain", &prefixes[2]).1.contains("_index_prefix"));
+    }
+    client.post("/indexed/_delete_by_query", json!({"query": {"match_all": {}}})).ok();
+    assert_eq!(search("indexed", &json!({"prefix": {"title": "cu"}})).0.len(), 0);
+}

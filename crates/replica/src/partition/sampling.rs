@@ -25,7 +25,9 @@ pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &Sa
         // A reissue is no sign of heat: counting it would keep a term hot for as long as it was being sent home.
         let Some(source) = written_source(&row, &mut blob) else { continue };
         if analysis.read(&index.schema, source).is_ok() {
-            counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
+            // Prefixes are many and alike in length, so their hashes deal them out well enough without a reissue.
+            let terms = analysis.fields_terms().filter(|&(field, ..)| !index.schema.field(field).is_of_word_prefixes());
+            counter.version(index, analysis.lengths(), terms.map(|(_, term, _)| term));
         }
         versions += 1;
         bytes += source.len();

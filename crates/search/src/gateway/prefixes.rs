@@ -8,9 +8,7 @@ use super::compile::{field, similarity};
 use super::expand::TermRange;
 use super::rewrite::Setting;
 use super::{Groups, Searcher};
-use epochal_model::{
-    Bool, Error, Field, FieldId, FieldOption, Formula, LoosePhrase, PhrasePrefix, Query, Stretch, Variety,
-};
+use epochal_model::{Bool, Error, Field, FieldId, Formula, LoosePhrase, PhrasePrefix, Query, Stretch, Variety};
 use futures::future::try_join_all;
 use std::collections::BTreeSet;
 
@@ -139,8 +137,7 @@ impl<G: Groups> Searcher<'_, G> {
 
 fn has_index_prefixes_for(field: &Field, prefix: &str) -> bool {
     let length = prefix.encode_utf16().count();
-    let covers = |min: u8, max: u8| (min.into()..=max.into()).contains(&length);
-    field.options.iter().any(|it| matches!(*it, FieldOption::IndexPrefixes(min, max) if covers(min, max)))
+    field.index_prefixes().is_some_and(|(min, max)| (min.into()..=max.into()).contains(&length))
 }
 
 /// If a phrase of shingles ends in a gap, the end of a text fills that too, and there only the field of the `prefixes` has

@@ -166,6 +166,27 @@ impl Setting<'_> {
 }
 
 impl<G: Groups> Searcher<'_, G> {
+    /// What a range stands for if it is a prefix that `index_prefixes` has made a term of. A longer prefix beside other
+    /// clauses keeps its check, but only the documents with its first characters are candidates.
+    fn by_indexed_prefix(&self, range: &Query, setting: Setting<'_>) -> Option<Query> {
+        let Query::TermRange(id, Bound::Included(prefix), _) = range else { return None };
+        let (prefixes, lengths) = self.index.schema.word_prefixes(field(self.index, *id).ok()?)?;
+        (*range == Query::beginning_with(*id, prefix.clone())).then_some(())?;
+        let head = Query::Terms(prefixes, vec![prefix.chars().take(*lengths.end()).collect()]);
+        match prefix.chars().count() {
+            length if lengths.contains(&length) => Some(head),
+            length
+                if length > *lengths.end()
+                    && setting.leaves_ranges
+                    && setting.defers
+                    && !setting.context.is_empty() =>
+            {
+                Some(Query::Bool(Bool { must: vec![range.clone()], filter: vec![head], ..Bool::default() }))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether it is a text whose lists alone tell which documents have a word.
     fn has_words_in_lists(&self, id: FieldId) -> bool {
         field(self.index, id).is_ok_and(|field| field.kind == FieldKind::Text && field.indexed) && !self.is_nested(id)
@@ -201,13 +222,14 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::TermRange(id, ..) if avoids_dictionary && lacks_a_column(self.index, *id) => {
                     self.check_or_defer(query, setting).await?
                 }
-                Query::TermRange(id, ..) if setting.leaves_ranges && setting.defers && self.has_words_in_lists(*id) => {
-                    query.clone()
-                }
-                Query::TermRange(id, from, to) => match self.survey(*id, query).await? {
-                    Some(surveyed) => surveyed,
-                    None if is_text(self.index, *id) => self.list_range(*id, from, to, setting).await?,
-                    None => query.clone(),
+                Query::TermRange(id, from, to) => match self.by_indexed_prefix(query, setting) {
+                    Some(indexed) => indexed,
+                    None if setting.leaves_ranges && setting.defers && self.has_words_in_lists(*id) => query.clone(),
+                    None => match self.survey(*id, query).await? {
+                        Some(surveyed) => surveyed,
+                        None if is_text(self.index, *id) => self.list_range(*id, from, to, setting).await?,
+                        None => query.clone(),
+                    },
                 },
                 Query::Wildcard(wildcard) if wildcard.symbols == [Symbol::Any] && wildcard.automaton.is_none() => {
                     self.with_any_term(wildcard.field).await?

@@ -15,13 +15,12 @@ pub use global_state::is_saved_template;
 use crate::endpoints::{call, segment};
 use crate::format::*;
 use crate::mappings::{
-    has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, suspend_limits, suspend_rules,
-    with_first_options, withheld_aliases,
+    has_late_options, has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, suspend_limits,
+    suspend_rules, with_first_options, withheld_aliases,
 };
 use crate::repository::{Repository, names_in};
 use crate::store::{Store, fault};
 use crate::{Settings, alarm, continuous};
-use epochal_api::LATE_INDEX_OPTIONS;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_compat::ClusterVersion;
@@ -513,7 +512,7 @@ async fn close(step: &Step, plan: &Plan, place: usize) -> Result<()> {
     change_fills(step, FillChange::Advance(plan.token(place), token, phase)).await?;
     let definition = saved.json()?;
     let mappings = &definition["mappings"];
-    if definition.get(LATE_INDEX_OPTIONS).is_some() {
+    if has_late_options(&definition) {
         let all_fields = with_first_options(suspend_rules(mappings).0, &definition);
         send(step, &format!("/{token}/_mapping"), &all_fields).await?;
     }

@@ -71,6 +71,8 @@ pub struct Analyzer<'a> {
     has_lucenes_shingles: bool,
     /// Whether it gives their prefixes in their place. See [`Variety::Prefixes`].
     makes_prefixes: bool,
+    /// If set, it gives the first characters of each word in its place, from so many to so many. See [`Variety::WordPrefixes`].
+    word_prefixes: Option<(u8, u8)>,
     /// Whether the filter `synonym` lets one word cover the positions of several. Documents are indexed without that,
     /// unless their shingles follow each reading.
     has_wide_synonyms: bool,
@@ -106,6 +108,7 @@ impl<'a> Analyzer<'a> {
         bounds_readings: false,
         has_lucenes_shingles: false,
         makes_prefixes: false,
+        word_prefixes: None,
         has_wide_synonyms: false,
         leading_gaps: LeadingGaps::Joined,
         meets_synonyms: false,
@@ -136,7 +139,10 @@ impl<'a> Analyzer<'a> {
     pub fn of_documents(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
         let named = Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default"));
         let analyzer = named.unwrap_or(Analyzer::STANDARD).for_field(schema, field);
-        Analyzer { bounds_readings: true, makes_prefixes: analyzer.shingles > 0 && field.is_of_prefixes(), ..analyzer }
+        let word_prefixes =
+            if let Some(Variety::WordPrefixes(min, max)) = field.variety() { Some((min, max)) } else { None };
+        let makes_prefixes = analyzer.shingles > 0 && field.is_of_prefixes() || word_prefixes.is_some();
+        Analyzer { bounds_readings: true, makes_prefixes, word_prefixes, ..analyzer }
     }
 
     /// The same, with the shingles that a multi-field of a `search_as_you_type` adds.
@@ -162,7 +168,7 @@ impl<'a> Analyzer<'a> {
         self.adds_no_words() || self.has_lucenes_shingles
     }
 
-    /// Whether it is that of the documents in a field of [`Variety::Prefixes`].
+    /// Whether it is that of the documents in a field of [`Variety::Prefixes`] or [`Variety::WordPrefixes`].
     pub(crate) fn makes_prefixes(self) -> bool {
         self.makes_prefixes
     }
@@ -214,7 +220,9 @@ impl<'a> Analyzer<'a> {
     #[inline]
     pub fn is_standard(self) -> bool {
         let stages = (self.char_filters, self.tokenizer, self.filters);
-        self.shingles == 0 && matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
+        self.shingles == 0
+            && !self.makes_prefixes
+            && matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
     }
 
     fn has_synonyms(self) -> bool {
@@ -274,7 +282,10 @@ impl<'a> Analyzer<'a> {
         };
         let has_wide_synonyms = self.has_wide_synonyms || self.follows_readings;
         let run = filters::Run { text, meter, rules: self.rules, has_wide_synonyms };
-        if self.shingles == 0 {
+        if let Some(lengths) = self.word_prefixes {
+            return run
+                .through(self.filters, &words, &mut |word| search_box::word_prefixes(word, lengths, meter, sink));
+        } else if self.shingles == 0 {
             return run.through(self.filters, &words, sink);
         }
         let source: Source = &|sink| run.through(self.filters, &words, sink);

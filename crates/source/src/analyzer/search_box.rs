@@ -136,3 +136,13 @@ pub(super) fn prefixes(shingle: Token, meter: &CostMeter, sink: Sink) -> Result<
     }
     sink(shingle)
 }
+
+/// Gives the first characters of a word, from so many to so many, as far as it has them.
+pub(super) fn word_prefixes(word: Token, (min, max): (u8, u8), meter: &CostMeter, sink: Sink) -> Result<(), Error> {
+    let ends = word.word.char_indices().map(|(at, character)| at + character.len_utf8());
+    for end in ends.take(max.into()).skip(usize::from(min).saturating_sub(1)) {
+        meter.charge(ADDED_WORD_COST)?;
+        sink(word.with_word(&word.word[..end]))?;
+    }
+    Ok(())
+}

@@ -60,7 +60,9 @@ impl<'a> Highlighter<'a> {
             if pattern.matches('*').count() > 1 {
                 return Err(Failure::illegal(format!("[highlight] supports one [*] in a name, not [{pattern}]")));
             }
-            let has_words = |field: &Field| matches!(field.kind, FieldKind::Text | FieldKind::Keyword);
+            let has_words = |field: &Field| {
+                matches!(field.kind, FieldKind::Text | FieldKind::Keyword) && !field.is_of_word_prefixes()
+            };
             for (id, _) in schema.iter().filter(|(_, field)| is_meant(field) && has_words(field)) {
                 meter.spend(FIELD_BYTES + size_of_val(&leaves[..]))?;
                 let leaves = leaves.iter().filter(|(field, _)| *field == id || !style.needs_own_field);

@@ -207,6 +207,28 @@ fn assert_all_restores_keep(fill: impl Fn(&Client), look: impl Fn(&Client) -> Va
 }
 
 #[test]
+fn a_text_that_got_its_index_prefixes_later_needs_no_room_for_their_terms() {
+    let text = json!({"type": "text", "index_prefixes": {}});
+    let fill = |client: &Client| {
+        let mut fields = Value::from_iter((3..1000).map(|number| (format!("f{number}"), json!({"type": "long"}))));
+        (fields["early"], fields["late"]) = (text.clone(), json!({"type": "text"}));
+        client.put("/shop", json!({"mappings": {"properties": fields}})).ok();
+        client.put("/shop/_doc/1", json!({"early": "oak cupboard", "late": "oak cupboard"})).ok();
+        client.put("/shop/_mapping", json!({"properties": {"late": text}})).ok();
+    };
+    assert_all_restores_keep(fill, |client| {
+        let found = ["early", "late"].map(|field| {
+            let answer =
+                client.post("/shop/_search", json!({"query": {"prefix": {field: "cup"}}, "profile": true})).ok();
+            let has_terms = answer["profile"]["plans"].to_string().contains("_index_prefix");
+            assert_eq!((&answer["hits"]["total"]["value"], has_terms), (&json!(1), field == "early"), "{answer}");
+            answer["hits"].clone()
+        });
+        json!([found, client.get("/shop/_mapping").ok()])
+    });
+}
+
+#[test]
 fn a_text_that_gave_up_its_frequencies_later_keeps_its_scores() {
     let fields = |options: &str| {
         let text = json!({"type": "text", "index_options": options});
