@@ -1,7 +1,8 @@
 //! Looking for one text in several fields: `multi_match`, and what query strings are made of.
 
 use super::leaves::{Searched, is_searchable};
-use super::text::{Manner, Wanted, no_phrase_in};
+use super::phrases::no_phrase_in;
+use super::wanted::{Manner, Wanted};
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction};
 use crate::failure::{Excuse, Failure, Result};
 use crate::json::{self, Object};

@@ -3,8 +3,8 @@
 use super::fields::Fields;
 use super::patterns::{allow_constant_rewrite, symbols};
 use super::strings::{Settings, Syntax, check_depth};
-use super::text::{AUTO, lengths, lengths_for};
 use super::tokens::{self, Token, malformed, unescaped};
+use super::wanted::{AUTO, lengths, lengths_for};
 use super::{Compiler, boost, require_optional, with_boost};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};

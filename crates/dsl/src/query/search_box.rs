@@ -1,6 +1,7 @@
 //! Lets each field of a `search_as_you_type` answer the queries that it does in OpenSearch, since the scores depend on that.
 
-use super::text::{Manner, Wanted, has_several_words, is_gap};
+use super::text::{has_several_words, is_gap};
+use super::wanted::{Manner, Wanted};
 use super::{COPIES_OF_A_KEYWORD, Compiler, NO_CHOICE, require_optional};
 use crate::failure::Result;
 use epochal_compat::ClusterVersion;

@@ -2,7 +2,7 @@
 
 use super::fields::Fields;
 use super::strings::{Settings, Syntax, check_depth};
-use super::text::{Manner, lengths_for};
+use super::wanted::{Manner, lengths_for};
 use super::{Compiler, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};

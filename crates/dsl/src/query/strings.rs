@@ -4,7 +4,7 @@ use super::COPIES_OF_A_KEYWORD;
 use super::fields::Fields;
 use super::leaves::Searched;
 use super::normalize::too_costly;
-use super::text::{Fuzziness, Manner, Wanted, lengths_for};
+use super::wanted::{Fuzziness, Manner, Wanted, lengths_for};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
@@ -56,7 +56,7 @@ impl Settings {
         Ok(Settings {
             text,
             wanted: Wanted::parse(manner, &mut renamed(options, &of_words))?,
-            fuzziness: Fuzziness::parse(super::text::AUTO, "fuzzy_transpositions", &mut renamed(options, &of_fuzzy))?,
+            fuzziness: Fuzziness::parse(super::wanted::AUTO, "fuzzy_transpositions", &mut renamed(options, &of_fuzzy))?,
             rule: options.read("minimum_should_match", json::string)?,
             analyzes_prefixes: options.read("analyze_wildcard", json::flag)?.unwrap_or(false),
             quote_suffix: options.read("quote_field_suffix", json::string)?,
