@@ -30,6 +30,7 @@ impl Bench {
             splits,
             common_words: Default::default(),
             splits_hot_terms: true,
+            keeps_words_together: Default::default(),
         };
         Bench { index, heat: Heat::default(), state: 1 }
     }

@@ -1,6 +1,6 @@
 //! Finds the shard of each term, and the groups that a version comes to.
 
-use epochal_model::{Index, Split};
+use epochal_model::{FieldId, Index, Split};
 use std::sync::Arc;
 
 /// Sixteen for each split that an index may have, so that few other terms have to be compared with one.
@@ -9,6 +9,8 @@ const BUCKETS: usize = 16 * Index::MAX_SPLITS;
 /// An index's shards and splits.
 pub(crate) struct Placer {
     shards: u32,
+    /// For each field, [`Index::places_by_word`].
+    by_word: Vec<bool>,
     /// Each with its term's hash, in the order of their buckets.
     splits: Vec<(u64, Arc<Split>)>,
     /// For each bucket that has any splits, the place of the first, counted from 1. It is empty if there are none at all.
@@ -17,17 +19,19 @@ pub(crate) struct Placer {
 
 impl Placer {
     pub fn new(index: &Index) -> Placer {
-        let mut splits = Vec::from_iter(index.splits.iter().map(|it| (Index::hash_of(it.term.as_bytes()), it.clone())));
+        let by_word = Vec::from_iter(index.schema.iter().map(|(id, _)| index.places_by_word(id)));
+        let mut splits =
+            Vec::from_iter(index.splits.iter().map(|it| (hash_of(it.term.as_bytes(), &by_word), it.clone())));
         splits.sort_by_key(|&(hash, _)| bucket(hash));
         let mut firsts = vec![0; if splits.is_empty() { 0 } else { BUCKETS }];
         splits.iter().enumerate().rev().for_each(|(place, &(hash, _))| firsts[bucket(hash)] = place as u32 + 1);
-        Placer { shards: index.shards, splits, firsts }
+        Placer { shards: index.shards, by_word, splits, firsts }
     }
 
     /// The home shard of a term, and its split if it has one.
     #[inline(always)]
     pub fn place(&self, term: &[u8]) -> (u32, Option<&Split>) {
-        let hash = Index::hash_of(term);
+        let hash = hash_of(term, &self.by_word);
         let first = self.firsts.get(bucket(hash)).and_then(|first| first.checked_sub(1));
         (Index::shard_among(self.shards, hash), first.and_then(|first| self.find(first as usize, hash, term)))
     }
@@ -37,6 +41,11 @@ impl Placer {
         let mut alike = self.splits[first..].iter().take_while(|&&(other, _)| bucket(other) == bucket(hash));
         alike.find(|(other, split)| *other == hash && split.term.as_bytes() == term).map(|(_, split)| &**split)
     }
+}
+
+#[inline(always)]
+fn hash_of(term: &[u8], by_word: &[bool]) -> u64 {
+    Index::hash_of(term, |FieldId(field)| by_word.get(usize::from(field)) == Some(&true))
 }
 
 #[inline(always)]

@@ -32,6 +32,7 @@ fn index_of(fields: Vec<Field>, groups: u16) -> Index {
         splits: Vec::new(),
         common_words: Default::default(),
         splits_hot_terms: true,
+        keeps_words_together: Default::default(),
     }
 }
 

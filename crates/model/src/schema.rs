@@ -32,6 +32,8 @@ pub struct Index {
     pub common_words: Arc<CommonWords>,
     /// Whether the cluster looks for hot terms to split.
     pub splits_hot_terms: bool,
+    /// Whether a word has the same home shard in all of its texts. Every new index has this.
+    pub keeps_words_together: Since<10, bool>,
 }
 
 /// How a new [`Index`] is to spread its terms.
@@ -82,13 +84,21 @@ impl Index {
     /// The home shard of a term, given as [`Term::as_bytes`]. Its postings are there unless it is split.
     #[inline]
     pub fn shard_of(&self, term: &[u8]) -> u32 {
-        Index::shard_among(self.shards, Index::hash_of(term))
+        Index::shard_among(self.shards, Index::hash_of(term, |field| self.places_by_word(field)))
     }
 
-    /// What a term's home shard goes by.
+    /// Whether the terms of a field are placed by their words alone. Those of keywords are not, since many fields may have
+    /// the same few, such as `true`, and no search wants them together.
+    #[inline]
+    pub fn places_by_word(&self, field: FieldId) -> bool {
+        self.keeps_words_together.0
+            && self.schema.fields.get(usize::from(field.0)).is_some_and(|field| field.kind == FieldKind::Text)
+    }
+
+    /// What a term's home shard goes by, given which fields are [placed by their words](Self::places_by_word).
     #[inline(always)]
-    pub fn hash_of(term: &[u8]) -> u64 {
-        xxh3_64(term)
+    pub fn hash_of(term: &[u8], places_by_word: impl FnOnce(FieldId) -> bool) -> u64 {
+        xxh3_64(Term::split(term).filter(|&(field, _)| places_by_word(field)).map_or(term, |(_, word)| word))
     }
 
     /// The home, among so many shards, of the terms that have a [hash](Self::hash_of).

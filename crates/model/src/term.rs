@@ -54,7 +54,7 @@ impl Term {
     }
 
     #[inline]
-    fn split(term: &[u8]) -> Option<(FieldId, &[u8])> {
+    pub(crate) fn split(term: &[u8]) -> Option<(FieldId, &[u8])> {
         match *term {
             [WIDE_FIELD, high, low, ref value @ ..] => Some((FieldId(u16::from_be_bytes([high, low])), value)),
             [tag, ref value @ ..] if (FIRST_FIELD..WIDE_FIELD).contains(&tag) => {

@@ -126,6 +126,7 @@ impl Zone {
             splits: Vec::new(),
             common_words: Default::default(),
             splits_hot_terms: true,
+            keeps_words_together: epochal_compat::Since(true),
         };
         let head = EpochHead { cluster_version: Since(version), ..EpochHead::default() };
         Ok(Zone { host: host.clone(), index, head, next_seq: 0, partitions, groups })

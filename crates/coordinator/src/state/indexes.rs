@@ -6,7 +6,7 @@
 use super::{Draft, State};
 use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Target, is_readable};
 use crate::proposal::Outcome;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Alias, AliasChange, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
     SettingsChange, Sharding, Term, WordHash,
@@ -47,6 +47,7 @@ impl State {
             splits: Vec::new(),
             common_words: Default::default(),
             splits_hot_terms,
+            keeps_words_together: Since(self.roster.cluster_version >= ClusterVersion::V10),
         });
         let mut catalog = Catalog::clone(&self.catalog);
         let (former_places, former_rules) = (Vec::new(), Since::default());

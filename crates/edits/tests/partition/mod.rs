@@ -53,6 +53,7 @@ impl Partition {
             splits: vec![],
             common_words: Default::default(),
             splits_hot_terms: true,
+            keeps_words_together: Default::default(),
         };
         Partition { host, store, index, head: EpochHead::default(), grant: None, _directory: directory }
     }

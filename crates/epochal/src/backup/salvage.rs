@@ -175,6 +175,7 @@ fn add_unlisted_indexes(
             splits: Vec::new(),
             common_words: Arc::default(),
             splits_hot_terms: true,
+            keeps_words_together: Default::default(),
         }));
     }
     indexes.sort_by(|one, other| one.name.cmp(&other.name));

@@ -360,3 +360,27 @@ fn a_phrase_is_not_found_in_a_field_that_was_copied_only_after_the_document_was_
     let answer = client.post("/copies/_search", json!({"query": {"match_phrase": {"all": "oak table"}}})).ok();
     assert_eq!(Vec::from_iter(hits(&answer).iter().map(|hit| &hit["_id"])), ["after"]);
 }
+
+#[test]
+fn a_new_index_keeps_a_word_of_all_its_texts_in_one_shard_and_an_older_one_still_finds_it() {
+    let mut server = Server::start_at(epochal_compat::ClusterVersion::V9);
+    let (texts, words) = (["title", "brand", "description"], ["oak", "elm", "ash", "yew"]);
+    let write = |client: &Client, index: &str, id: usize| {
+        let document = Value::from_iter(texts.map(|text| (text, format!("{} {}", words[id % 4], words[id / 4 % 4]))));
+        client.put(&format!("/{index}/_doc/{id}"), document).ok();
+    };
+    (0..16).for_each(|id| write(&server.client(), "old", id));
+    server.upgrade();
+    let client = server.client();
+    (8..16).for_each(|id| write(&client, "old", id));
+    (0..16).for_each(|id| write(&client, "new", id));
+    let shards_read = |index: &str| {
+        words.map(|word| {
+            let body = json!({"query": {"multi_match": {"query": word, "fields": texts}}, "profile": true});
+            let answer = client.post(&format!("/{index}/_search"), body).ok();
+            assert_eq!(answer["hits"]["total"]["value"], 7, "{word} in {index}");
+            answer["profile"]["shards"].as_array().unwrap().len()
+        })
+    };
+    assert_eq!((shards_read("old"), shards_read("new")), ([3; 4], [1; 4]));
+}

@@ -40,6 +40,7 @@ fn record(source: &'static str) -> Bytes {
         splits: Vec::new(),
         common_words: Default::default(),
         splits_hot_terms: false,
+        keeps_words_together: Default::default(),
     };
     let batch = SealedBatch { id: ProposalId { gateway: 1, number: 1 }, partitions: vec![ID], skipped: Vec::new() };
     let sealed = Sealed {

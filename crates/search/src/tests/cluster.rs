@@ -79,6 +79,7 @@ impl Cluster {
             splits: Vec::new(),
             common_words: Default::default(),
             splits_hot_terms: true,
+            keeps_words_together: Since(true),
         };
         Cluster {
             world: world.clone(),

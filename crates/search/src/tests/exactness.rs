@@ -23,7 +23,10 @@ pub async fn cluster_of(world: &World, schema: Schema, random: &mut Random, byte
     world.shrink_limits(random.pick(&[1, 8, 1000, 1000]));
     let groups = random.rng.u16(1..=5);
     let shards = random.pick(&[2, 16, 240]);
-    Cluster::start(world, schema, groups, shards, random.pick(bytes)).await
+    let mut cluster = Cluster::start(world, schema, groups, shards, random.pick(bytes)).await;
+    // The others are like indexes of version 9.
+    cluster.index.keeps_words_together.0 = !(u32::from(groups) + shards).is_multiple_of(3);
+    cluster
 }
 
 /// Applies an epoch of up to so many writes.

@@ -24,6 +24,7 @@ pub fn index(market: &Market, groups: u16) -> Result<Index> {
         splits: Vec::new(),
         common_words: Default::default(),
         splits_hot_terms: true,
+        keeps_words_together: epochal_compat::Since(true),
     };
     let mut heat = Heat::default();
     let mut analysis = Analysis::default();
