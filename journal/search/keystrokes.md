@@ -1,6 +1,6 @@
 # Keystrokes and phrases
 
-**Decided:** a prefix is first tried without its lists (`search/gateway/wide_ranges.rs`), and a phrase's words are measured once. Terms for `index_prefixes` are [a patch](index-prefixes.patch) that is not applied.
+**Decided:** a prefix is first tried without its lists (`search/gateway/wide_ranges.rs`), and a phrase's words are measured once. A text that is made with `index_prefixes` has terms for those.
 
 ## The problem
 
@@ -38,12 +38,14 @@ The referee's `kinds`, at 1 million listings, found every answer exact. Without 
 
 None of this has been measured at 10 million listings, or at 2 million with descriptions. The aim of a tenth for `bool_prefix` is not met.
 
-## What to do first
+## Terms for `index_prefixes`
 
-**Finish [the patch](index-prefixes.patch).** Until then `index_prefixes` buys no speed. The patch gives such a text a hidden multi-field of prefixes, in an index with version 10's rules of analysis.
-In a test build with 200,000 listings, a keystroke then took 2.6 calls for 9.1, and 1.3 to 1.7 times a plain search's CPU for 2.3 to 2.9. The referee found every answer exact.
-It was held back because it refuses to change the option of a mapped field, which users can do today, and which the shadow's `remap` does. In place of that refusal, `model/growth.rs` should
-add the multi-field only together with its text, and otherwise ignore it. Its test and pages must then say so. Its bytes have not been measured, so the changelog's line in it is a guess.
+Such a text has a hidden multi-field of prefixes, in an index with version 10's rules of analysis. In a test build with 200,000 listings, a keystroke then took 2.6 calls for 9.1, and 1.3 to 1.7 times a plain search's CPU for 2.3 to 2.9.
+
+The first patch refused to change the option of a mapped field, which users could do. Now a text keeps the terms that it was made with, whatever its option says later, since they only buy speed.
+That left a trap: a restore would have given a text that got the option late one more field, and its documents a higher cost, so that a full index could not be restored. A saved definition therefore lists those texts.
+
+## What to do first
 
 **Reissued documents defeat the bound on ties.** Ties go by `_seq_no`, and all that a posting tells is that its `_seq_no` is at most its seq. A reissue gives old documents high seqs.
 If no edit has come since, the page lies behind all of those, and all their postings are gathered. That was seen after a load: four of 80 searches in three texts, all of two letters, took 150 to 200 ms.

@@ -1,7 +1,7 @@
 # Word lists and sweeps
 
 > **In short.** Each replica keeps a trie of a field's words in memory, and one step for each group runs all of a typo's spellings. At 3 million listings a typo takes about a third of the CPU that it did, and default options a fifth.
-> Typos over descriptions take a fifth, and nearly the tenth that was wanted with a patch that came too late. Their cost still grows with the index.
+> Typos over descriptions take a fifth, and nearly the tenth that was wanted once a rare filter may lead. Their cost still grows with the index.
 
 **The problem.** A typo cost forty plain searches at 400 million. Every group walked the dictionary of each of its twenty parts, and then each of up to 50 spellings was a pass that carried all the others, and probed for them.
 [How it works now](../../docs/internals/searching.md#typos).
@@ -25,7 +25,7 @@ Descriptions and several fields have no features for each other, so there all wo
 | None: a pass for each spelling | 122 |
 | All postings fetched and sorted. Page faults took 31%, and the sort 29% | 31 |
 | Hashed a window at a time, and long lists fetched only for the documents of the shortest word | 20 to 26 |
-| The same, and a rare keyword of a filter may lead. **Not merged:** [the patch](a-filter-leads-the-join.patch) | 12.5 to 13, and 13.3 with edits |
+| The same, and a rare keyword of a filter may lead | 12.5 to 13, and 13.3 with edits |
 
 ## Figures
 
@@ -43,15 +43,13 @@ Runs in which the machine was short of memory, or of cores for all but a few sea
 
 ## Checks
 
-`crates/search/src/tests/typos.rs` compares sweeps with the naive evaluator and with version 9's passes, under edits, pins and splits. [A second patch](typos-in-the-simulation.patch) adds faults, regrouping and an upgrade, in the simulation. Its 11 seeds passed, but before lists lay in slabs.
+`crates/search/src/tests/typos.rs` compares sweeps with the naive evaluator and with version 9's passes, under edits, pins and splits. `testing/sim/tests/typos.rs` adds faults, regrouping and an upgrade.
 Of seven planted bugs, one was not caught at first: a group that has more than its share of the nearest words was never asked again, since hashing makes that so rare. A test now puts the words in one group.
 
 Two bugs came from features that landed beside this one, and neither side's tests had the other: a `knn` whose filter had a typo was swept, and facets changed a contract that the sweep relied on.
 
 ## What is left
 
-- **First, apply the two patches.** Without the first, a search with a rare tag or category falls back to passes, or probes for every posting, and those few searches are nearly half of all CPU over descriptions.
-  With it, the crate's tests and 80 seeds of the typos' pass, and the referee found 300 answers exact under edits. `planted/followers-lose-a-leader.patch` must then be refreshed.
 - Nothing here has been measured at 10 million listings or at true size, nor over descriptions at 2 million, nor with `natural.toml`.
 - Over descriptions, the walk of the tries is a quarter of the CPU, and counting the words an eighth. A trie never changes, so the walks for popular words could be cached.
 - A join's cost grows with the shortest word's postings. Only postings that know the words of other fields would end that.
