@@ -25,6 +25,14 @@ impl ColumnId {
     pub fn is_of_positions(self) -> bool {
         (FIRST_COLUMN..ColumnId::SEQ_NO.0).contains(&self.0)
     }
+
+    /// The field whose values or positions it has in a group, if any.
+    pub fn field(self) -> Option<FieldId> {
+        match self.is_of_positions() {
+            true => Some(FieldId(self.0 - FIRST_COLUMN)),
+            false => self.0.checked_sub(1).filter(|_| self < ColumnId::HAS_POSITIONS).map(FieldId),
+        }
+    }
 }
 
 impl FieldId {
@@ -71,6 +79,14 @@ impl TaggedWord {
     pub fn new(term: &[u8]) -> TaggedWord {
         TaggedWord(xxh3_64(term))
     }
+
+    /// The first so many bits of what it is called under a [seed](PositionCode::seed).
+    #[inline]
+    pub fn tag(self, seed: u32, bits: u32) -> u32 {
+        let mixed =
+            self.0.rotate_left(4 * seed).wrapping_mul(0x9e37_79b9_7f4a_7c15_u64.wrapping_add(2 * u64::from(seed)));
+        mixed.unbounded_shr(u64::BITS - bits) as u32
+    }
 }
 
 /// How one text's occurrences are written.
@@ -116,11 +132,14 @@ impl PositionCode {
 
     /// What a word is called in this text, if it is there.
     #[inline]
-    pub fn tag(self, TaggedWord(hash): TaggedWord) -> u32 {
-        let mixed = hash
-            .rotate_left(4 * self.seed)
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15_u64.wrapping_add(2 * u64::from(self.seed)));
-        (mixed >> (u64::BITS - self.tag_bits)) as u32
+    pub fn tag(self, word: TaggedWord) -> u32 {
+        word.tag(self.seed, self.tag_bits)
+    }
+
+    /// Which of 16 hashes its tags are of.
+    #[inline]
+    pub fn seed(self) -> u32 {
+        self.seed
     }
 
     /// The number of an occurrence. Those of a text ascend as their positions do, and then their tags.
@@ -137,8 +156,8 @@ impl PositionCode {
     }
 
     /// The tag of an occurrence.
-    #[cfg(test)]
-    fn tag_of(self, occurrence: i64) -> u32 {
+    #[inline]
+    pub fn tag_of(self, occurrence: i64) -> u32 {
         ((occurrence - FIRST_OCCURRENCE) & ((1 << self.tag_bits) - 1)) as u32
     }
 

@@ -1,6 +1,7 @@
 //! All the numbers of one row in a column, as they are stored.
 
-use crate::codec::fixed_at;
+use crate::{codec::fixed_at, packed_positions};
+use epochal_model::{Position, PositionCode, TaggedWord};
 use wide::u8x16;
 
 /// A search of packed numbers takes so many bytes at a time, and so loads up to as many beyond them.
@@ -29,9 +30,23 @@ pub enum RowArray<'a> {
         width: usize,
         min: i64,
     },
+    /// A text's [positions](packed_positions), which are not read as numbers.
+    Positions(&'a [u8]),
 }
 
 impl<'a> RowArray<'a> {
+    /// In a column of positions, visits those of a word, in order. The row must have the word's posting.
+    #[inline]
+    pub fn each_position(self, word: TaggedWord, mut each: impl FnMut(Position)) {
+        if let RowArray::Positions(bytes) = self {
+            return packed_positions::each_position(bytes, word, each);
+        }
+        let Some((code, occurrences)) = self.split_first() else { return };
+        let Some(code) = PositionCode::from_number(code) else { return };
+        let at_start = code.occurrence(Position(0), code.tag(word));
+        occurrences.each_ending_as(at_start, code.tag_bits(), |occurrence| each(code.position_of(occurrence)));
+    }
+
     /// The first number, and the others.
     #[inline]
     pub fn split_first(self) -> Option<(i64, RowArray<'a>)> {
@@ -41,12 +56,13 @@ impl<'a> RowArray<'a> {
                 let first = min.wrapping_add_unsigned(fixed_at(bytes, 0, width));
                 (first, RowArray::Packed { bytes: &bytes[width..], width, min })
             }),
+            RowArray::Positions(_) => None,
         }
     }
 
     /// Visits the numbers whose lowest so many bits, fewer than 64, are those of another. Few of the rest are unpacked.
     #[inline]
-    pub fn each_ending_as(self, other: i64, bits: u32, mut each: impl FnMut(i64)) {
+    fn each_ending_as(self, other: i64, bits: u32, mut each: impl FnMut(i64)) {
         let mask = !(-1_i64 << bits);
         let mut offer = |number: i64| {
             if (number ^ other) & mask == 0 {
@@ -56,6 +72,7 @@ impl<'a> RowArray<'a> {
         let (bytes, width, min) = match self {
             RowArray::Plain(numbers) => return numbers.iter().copied().for_each(offer),
             RowArray::Packed { bytes, width, min } => (bytes, width, min),
+            RowArray::Positions(_) => return,
         };
         let (tested, wanted) = (u8x16::splat(mask as u8), u8x16::splat((other.wrapping_sub(min) & mask) as u8));
         let (mut rest, (beginnings, stride)) = (bytes, STRETCHES[width]);

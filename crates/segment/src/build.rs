@@ -7,9 +7,13 @@ use super::blobs::Codebook;
 use super::block_rows::{BlockRows, ListRows};
 use super::dictionary::DictionaryWriter;
 use super::file::{Format, Soundness};
+use super::lines::Lines;
 use super::member_rows::MemberRows;
 use super::merged_terms::RunTerms;
-use super::{Members, Segment, Slab, SortedRun, Style, file::Output, list_writer::ListWriter, rows::Rows, rows_writer};
+use super::strings::Strings;
+use super::{
+    Batch, Members, Segment, Slab, SortedRun, Style, file::Output, list_writer::ListWriter, rows::Rows, rows_writer,
+};
 use crate::column::{Column, ColumnKey};
 use crate::{Breaks, RowId, deletes::RowSet, rank::ones, vocabulary};
 use epochal_model::{Head, Seq};
@@ -41,9 +45,16 @@ pub trait Source {
 pub trait SourceColumn {
     /// Visits the values of some rows, each with the place of its row.
     fn each(&self, rows: &[RowId], each: impl FnMut(usize, i64));
-    /// Appends the values of some ascending rows that lie close together, if each has just one, and it is quicker than
-    /// [`each`](Self::each). Tells whether it has. There is at least one row.
-    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool;
+    /// The same for those of a batch.
+    fn each_in(&self, batch: &mut Batch, each: impl FnMut(usize, i64)) {
+        self.each(&batch.rows, each);
+    }
+    /// Appends the values of a batch, if each row has just one, and that is quicker. Tells whether it has.
+    fn append_singles(&self, batch: &mut Batch, out: &mut Vec<i64>) -> bool;
+    /// Where its rows' texts are, if it is one of positions that are packed already.
+    fn packed_positions(&self) -> Option<(&Lines, Strings)> {
+        None
+    }
     /// The number of keywords.
     fn distinct(&self) -> usize;
     fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>);
@@ -61,7 +72,7 @@ impl SourceColumn for &Column {
         }
     }
 
-    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
+    fn append_singles(&self, Batch { rows, .. }: &mut Batch, out: &mut Vec<i64>) -> bool {
         let first = rows[0];
         let Some(values) = self.singles(first..rows[rows.len() - 1] + 1) else { return false };
         out.extend(rows.iter().map(|&row| values[(row - first) as usize]));

@@ -182,6 +182,10 @@ impl Array {
     pub fn position(&self, index: usize) -> usize {
         self.start + index * self.width
     }
+
+    pub fn bytes(&self) -> usize {
+        self.len * self.width
+    }
 }
 
 /// A file that is being written.

@@ -2,6 +2,7 @@
 
 use super::lines::{CONTENT_BYTES, LINE_BYTES};
 use super::{Segment, SortedRun};
+use crate::{codec::common_prefix, column::ColumnKey};
 use epochal_model::{FieldId, Term};
 use std::collections::BTreeMap;
 
@@ -12,14 +13,29 @@ pub struct Footprint(pub BTreeMap<(Option<FieldId>, &'static str), u64>);
 impl Footprint {
     pub fn add_rows(&mut self, segment: &Segment) {
         self.add_checksums(segment.bytes());
-        segment.rows.footprint().into_iter().for_each(|item| self.note(None, item));
+        let mut left = segment.rows.file.len();
+        let mut note = |field, item: (&'static str, usize)| {
+            self.note(field, item);
+            left -= item.1;
+        };
+        for cells in segment.rows.columns() {
+            let field = match cells.layout.key {
+                ColumnKey::Numbers(column) | ColumnKey::Keywords(column) => column.field(),
+                _ => None,
+            };
+            cells.footprint().into_iter().for_each(|item| note(field, item));
+        }
+        segment.rows.footprint().into_iter().for_each(|item| note(None, item));
+        self.note(None, ("ranks and footers", left));
     }
 
     pub fn add_lists(&mut self, run: &SortedRun) {
         let mut left = run.bytes() as usize - self.add_checksums(run.bytes());
-        let mut cursor = run.terms_from(&[]);
+        let (mut cursor, mut previous) = (run.terms_from(&[]), Vec::new());
         while let Some(at) = &cursor {
-            for item in at.list().iter().flat_map(|list| list.footprint()) {
+            let shared = common_prefix(&std::mem::replace(&mut previous, at.term().to_vec()), at.term());
+            let term = ("terms", at.term().len() - shared);
+            for item in at.list().iter().flat_map(|list| list.footprint()).chain([term]) {
                 self.note(Term::field_of(at.term()), item);
                 left -= item.1;
             }

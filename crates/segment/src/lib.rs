@@ -37,6 +37,7 @@ mod block_rows;
 mod breaks;
 mod build;
 mod codes;
+mod column_writer;
 mod covered;
 mod dictionary;
 mod extremes;
@@ -58,6 +59,7 @@ mod member_rows;
 mod members;
 mod merged_terms;
 mod outliers;
+mod packed_positions;
 mod packing;
 mod payload;
 mod payload_writer;
@@ -69,6 +71,7 @@ mod rows_writer;
 mod searched;
 mod sorted_run;
 mod stream;
+mod strings;
 mod style;
 mod tallies;
 mod term_run;
@@ -97,7 +100,7 @@ pub use mask::{Mask, Masks};
 pub use members::{Member, Members, Ordinals, Translation};
 pub use payload::{Payload, Stride};
 pub use rewinds::Rewinds;
-pub use rows::{Cells, Layout};
+pub use rows::{Batch, Cells, Layout, Overflow};
 pub use searched::SearchedColumns;
 pub use sorted_run::{Header, Located, RunCursor, Slab, SortedRun};
 pub use style::Style;
@@ -214,7 +217,9 @@ impl Segment {
 
     /// Must be told of each checkpoint's dead rows before that is read. It has been told of the `known`.
     pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
-        self.live_docs.iter().for_each(|live_docs| live_docs.settle(dead, known, epoch));
+        // The live docs have been told of the others.
+        let unkilled = || dead.difference(known).filter(|&row| !self.deletes.has(row));
+        self.live_docs.iter().for_each(|live_docs| live_docs.settle(unkilled(), epoch));
     }
 }
 

@@ -10,7 +10,6 @@ use super::{lines::Lines, ranks::Ranks};
 use crate::checked::Checked;
 use crate::codec::{gallop, prefetch};
 use crate::damage::{evened, unevened};
-use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
 use crate::{RowId, mask};
 use epochal_model::{Epoch, Seq};
@@ -180,14 +179,12 @@ impl LiveDocs {
         doubts.inherited.extend(doubtful);
     }
 
-    /// Takes note of the rows that were dead at a checkpoint, given those that it was told of before.
-    pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
+    /// Takes note of some ascending rows that were dead at a checkpoint.
+    pub fn settle(&self, dead: impl Iterator<Item = RowId>, epoch: Epoch) {
         self.gone_by.fetch_max(epoch.0, Relaxed);
-        // Few rows die between two checkpoints, so this goes from one of those to the next.
         let mut word = 0;
-        for row in dead.difference(known) {
+        for row in dead {
             let Some(offset) = self.offset_of(row, &mut word) else { break };
-            // As a rule it has been gone for some time.
             if self.live.contains(offset) {
                 self.live.remove(offset, 1);
             }

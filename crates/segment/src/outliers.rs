@@ -43,6 +43,10 @@ impl Outliers {
         places.for_each(|place| fields[place] = self.field(file, rows[place]));
     }
 
+    pub fn bytes(&self) -> usize {
+        self.entries.bytes() + self.starts.bytes()
+    }
+
     /// The field of a row that has one here.
     #[cold]
     pub fn field(&self, file: &Lines, row: RowId) -> u64 {

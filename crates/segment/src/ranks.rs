@@ -121,16 +121,26 @@ impl Ranks {
 
     /// All of them, unless it is sparse.
     pub fn words<'a>(&'a self, file: &'a Lines) -> Option<impl Iterator<Item = u64>> {
-        let words = (0..self.len_in_words()).map(|place| self.word(file, place));
+        const LINE_WORDS: usize = (LINE_SPAN / WORD_SPAN) as usize;
+        let (mut line, mut before) = ([0; _], 0);
+        let words = (0..self.len_in_words()).map(move |place| {
+            let Ranks::Lines { first_line, .. } = self else { return self.word(file, place) };
+            if place % LINE_WORDS == 0 {
+                line = file.copy_of_line(first_line + place / LINE_WORDS);
+                before = fixed_at(&line, BITS_BYTES, size_of::<RowId>());
+            }
+            let bits = fixed_at(&line, place % LINE_WORDS * size_of::<u32>(), size_of::<u32>());
+            let word = before << u32::BITS | bits;
+            before += u64::from(bits.count_ones());
+            word
+        });
         (!matches!(self, Ranks::Sparse { .. })).then_some(words)
     }
 
     /// Each row's offset.
-    pub fn offsets<'a>(&'a self, file: &'a Lines) -> Box<dyn Iterator<Item = u64> + 'a> {
-        match (self, self.words(file)) {
-            (Ranks::Sparse { offsets, .. }, _) => Box::new(offsets.iter(file)),
-            (_, words) => Box::new(rank::offsets(words.into_iter().flatten()).map(u64::from)),
-        }
+    pub fn offsets<'a>(&'a self, file: &'a Lines) -> impl Iterator<Item = u64> {
+        let listed = if let Ranks::Sparse { offsets, .. } = self { *offsets } else { Array::default() };
+        listed.iter(file).chain(rank::offsets(self.words(file).into_iter().flatten()).map(u64::from))
     }
 
     /// Those of some offsets, in a file of their own.
@@ -189,6 +199,7 @@ proptest::proptest! {
             assert_eq!(ranks.next_offset(&file, offset.into()), Some(offsets[row].into()));
             assert_eq!(ranks.offset(&file, row as RowId), offsets[row].into());
         }
+        assert!(ranks.words(&file).unwrap().eq((0..ranks.len_in_words()).map(|place| ranks.word(&file, place))));
         assert!(ranks.offsets(&file).eq(offsets.iter().copied().map(u64::from)));
     }
 }

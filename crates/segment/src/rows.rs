@@ -1,7 +1,7 @@
 //! A segment's rows.
 //!
 //! ```text
-//! body = blob* ranks (keyword* keyword-positions | list-values)* record* outliers* vocabulary
+//! body = blob* ranks (keyword* keyword-positions | list-values | strings)* record* outliers* vocabulary
 //! ```
 //!
 //! A search reads several columns of rows that are far apart, so a row's columns lie side by side in a fixed-size
@@ -15,7 +15,7 @@
 
 mod cells;
 
-pub use cells::Cells;
+pub use cells::{Batch, Cells};
 
 use super::blobs::{self, Codebook};
 use super::codes::Encoding;
@@ -27,6 +27,7 @@ use super::outliers::Outliers;
 use super::packing::Packing;
 use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
+use super::strings::Strings;
 use super::weights::Sampler;
 use super::{Allowance, SPAN, Style, ranks::Ranks};
 use crate::RowId;
@@ -130,6 +131,8 @@ pub enum Overflow {
     /// All of its values.
     List(Array),
     Outliers(Outliers),
+    /// A text's [positions](super::packed_positions), from format 5 on. The column then has no field, and seems to have no values.
+    Positions(Strings),
 }
 
 impl Layout {
@@ -447,6 +450,10 @@ impl Rows {
             if let Some(list) = cells.layout.list() {
                 owners.extend(sampler.places(list.len * list.width, list.len).map(|place| cells.row_of_listed(place)));
             }
+            if let Overflow::Positions(strings) = cells.layout.overflow {
+                let [bytes, _] = strings.bytes(self.len());
+                owners.extend(sampler.places(bytes, bytes).map(|byte| strings.row_at(&self.file, self.len(), byte)));
+            }
             cells.sample_owners_of_keywords(sampler, owners);
         }
     }
@@ -455,12 +462,13 @@ impl Rows {
         bisect(0, self.len() as usize, |row| end(row as RowId) <= place) as RowId
     }
 
-    /// The bytes of its contents, by what they are for.
+    /// The bytes of its contents that are of no column, by what they are for.
     pub fn footprint(&self) -> [(&'static str, usize); 3] {
-        let records = self.len() as usize * self.record_bits / 8;
+        let of_columns: usize = self.columns().map(|cells| cells.layout.field.mask.count_ones() as usize).sum();
+        let records = self.len() as usize * (self.record_bits - of_columns) / 8;
         let blobs = self.blob_range(self.len().saturating_sub(1), |at, width| self.file.number(at, width));
         let blobs = if self.has_blobs() { blobs.end - self.footer.blobs_start } else { 0 };
-        [("records", records), ("blobs", blobs), ("ranks, keywords and outliers", self.file.len() - records - blobs)]
+        [("records", records), ("blobs", blobs), ("vocabularies", self.vocabulary.len())]
     }
 
     #[inline]

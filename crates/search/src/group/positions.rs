@@ -14,7 +14,7 @@ use crate::order::{self, Threshold};
 use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::{Matcher, NumberedPhrase, PhraseList};
 use crate::step::{Pass, PositionsWanted, Reply, Request, Step, WordPositions, unexpected};
-use epochal_model::{Account, ColumnId, Error, FieldId, GroupId, Position, PositionCode, Seq, TaggedWord};
+use epochal_model::{Account, ColumnId, Error, FieldId, GroupId, Position, Seq, TaggedWord};
 use epochal_store::{Frequency, Snapshot};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -69,14 +69,11 @@ pub fn answer(snapshot: &Snapshot, wanted: &PositionsWanted) -> Result<Reply, Er
         }
 
         numbers.each_array(&rows, |text, numbers| {
-            let Some((code, occurrences)) = numbers.split_first().filter(|_| found.terms.len() <= max) else { return };
-            let Some(code) = PositionCode::from_number(code) else { return };
-            for &(seq, term) in texts[text] {
-                let at_start = code.occurrence(Position(0), code.tag(tagged[term as usize]));
-                occurrences.each_ending_as(at_start, code.tag_bits(), |occurrence| {
+            for &(seq, term) in if found.terms.len() <= max { texts[text] } else { &[] } {
+                numbers.each_position(tagged[term as usize], |Position(position)| {
                     found.counts[seq as usize] += 1;
                     found.terms.push(term);
-                    found.positions.push(code.position_of(occurrence).0);
+                    found.positions.push(position);
                 });
             }
         });

@@ -3,12 +3,13 @@
 use super::{Layout, Overflow, Rows};
 use crate::arrays::{self, RowArray};
 use crate::codec::{bisect, gallop, u64_at};
-use crate::column::Bounds;
+use crate::column::{Bounds, ColumnKey};
 use crate::field_copies::FieldCopy;
 use crate::file::Array;
 use crate::lines::{CONTENT_BYTES, Lines, Window};
+use crate::strings::Strings;
 use crate::weights::{Sampler, spread};
-use crate::{RowId, SourceColumn};
+use crate::{RowId, SourceColumn, packed_positions};
 use std::ops::{Range, RangeInclusive};
 
 /// So many rows' arrays are loaded ahead of the one that is read.
@@ -174,6 +175,20 @@ impl<'a> Cells<'a> {
         });
     }
 
+    /// The same, in a column of packed positions.
+    #[inline]
+    pub fn each_text(&self, strings: &Strings, rows: &[RowId], mut each: impl FnMut(usize, RowArray)) {
+        rows.iter().take(RECORDS_AHEAD).for_each(|&row| strings.prefetch(self.file, row));
+        let in_file = rows.iter().enumerate().map(|(place, &row)| {
+            rows.get(place + RECORDS_AHEAD).inspect(|&&ahead| strings.prefetch(self.file, ahead));
+            let range = strings.range(self.file, row);
+            crate::time_limit::count_values(range.len() / 2);
+            range
+        });
+        self.file
+            .read_each(in_file, packed_positions::OVERREAD, |place, bytes| each(place, RowArray::Positions(bytes)));
+    }
+
     #[inline]
     pub fn prefetch(&self, row: RowId) {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
@@ -215,6 +230,23 @@ impl<'a> Cells<'a> {
 
     pub fn has_keyword(&self, ordinal: u32, keyword: &[u8]) -> bool {
         (ordinal as usize) < self.distinct() && self.file.read(self.keyword_range(ordinal), |own| own == keyword)
+    }
+
+    /// Its bytes, by what they are for.
+    pub fn footprint(&self) -> [(&'static str, usize); 3] {
+        let in_records = self.rows.len() as usize * self.bits as usize / 8;
+        let keywords = self.keyword_bytes() + self.layout.keywords.bytes();
+        let is_of_positions = matches!(self.layout.key, ColumnKey::Numbers(id) if id.is_of_positions());
+        let (in_records, beyond) = match self.layout.overflow {
+            Overflow::Nothing => (in_records, ("records", 0)),
+            Overflow::List(list) => (in_records, (if is_of_positions { "positions" } else { "arrays" }, list.bytes())),
+            Overflow::Outliers(outliers) => (in_records, ("outliers", outliers.bytes())),
+            Overflow::Positions(strings) => {
+                let [bytes, of_lines] = strings.bytes(self.rows.len());
+                (of_lines, ("positions", bytes))
+            }
+        };
+        [(if is_of_positions { "positions' places" } else { "records" }, in_records), ("keywords", keywords), beyond]
     }
 
     /// The row that has the value at this place in its `list`.
@@ -260,6 +292,52 @@ impl<'a> Cells<'a> {
     }
 }
 
+/// Some ascending rows of one of a merge's inputs, which lie close together.
+#[derive(Default)]
+pub struct Batch {
+    /// Its place among the inputs.
+    pub input: usize,
+    pub rows: Vec<RowId>,
+    /// Once a column of a segment has read them, a verified copy of their records, and the bit of that at which each begins.
+    records: Vec<u8>,
+    starts: Vec<u32>,
+}
+
+impl Batch {
+    /// Begins another.
+    pub(crate) fn clear(&mut self, input: usize) {
+        self.input = input;
+        self.rows.clear();
+        self.starts.clear();
+    }
+}
+
+impl Cells<'_> {
+    /// A copy of wider records would not stay in the cache.
+    fn is_read_in_batches(&self) -> bool {
+        const MAX_RECORD_BYTES: usize = 256;
+        self.layout.list().is_none() && self.record_bits as usize <= 8 * MAX_RECORD_BYTES
+    }
+
+    /// The field of each row of a batch.
+    #[inline(always)]
+    fn fields_in(&self, Batch { rows, records, starts, .. }: &mut Batch) -> impl Iterator<Item = u64> {
+        if starts.is_empty() {
+            let first = self.rows.record(rows[0]).start / CONTENT_BYTES * CONTENT_BYTES;
+            // A field is read by way of a whole word, and the footer always follows the records.
+            self.file.read_into(first..self.rows.record(rows[rows.len() - 1]).end + size_of::<u64>(), records);
+            starts.extend(rows.iter().map(|&row| (self.rows.first_bit(row) - 8 * first) as u32));
+        }
+        let (cells, records, field) = (*self, &records[..], self.layout.field);
+        let outlier = if let Overflow::Outliers(_) = self.layout.overflow { field.mask } else { u64::MAX };
+        starts.iter().zip(&*rows).map(move |(&start, &row)| {
+            let bit = start as usize + field.first_bit();
+            let recorded = u64_at(records, bit / 8) >> (bit % 8) & field.mask;
+            if recorded == outlier { cells.whole_field(row, recorded) } else { recorded }
+        })
+    }
+}
+
 impl SourceColumn for Cells<'_> {
     #[inline(always)]
     fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
@@ -269,25 +347,29 @@ impl SourceColumn for Cells<'_> {
         }
     }
 
-    fn append_singles(&self, rows: &[RowId], out: &mut Vec<i64>) -> bool {
-        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = *self.layout;
-        if missing || self.layout.list().is_some() || self.record_bits as usize > 8 * CONTENT_BYTES {
-            return false;
-        } else if field.width == 0 {
-            out.extend(rows.iter().map(|_| min));
-            return true;
+    #[inline(always)]
+    fn each_in(&self, batch: &mut Batch, mut each: impl FnMut(usize, i64)) {
+        if !self.is_read_in_batches() {
+            return self.each(&batch.rows, each);
         }
-        let [first, last] = [rows[0], rows[rows.len() - 1]].map(|row| self.first_bit(row) / 8);
-        // A field is read by way of a whole word, and the footer always follows the records.
-        self.file.read(first..last + size_of::<u64>(), |records| {
-            out.extend(rows.iter().map(|&row| {
-                let bit = self.first_bit(row);
-                let recorded = u64_at(records, bit / 8 - first) >> (bit % 8) & field.mask;
-                let whole = if recorded == field.mask { self.whole_field(row, recorded) } else { recorded };
-                min.wrapping_add_unsigned(whole.wrapping_mul(divisor))
-            }));
-        });
-        true
+        for (place, field) in self.fields_in(batch).enumerate() {
+            self.layout.value(field).into_iter().for_each(|value| each(place, value));
+        }
+    }
+
+    fn append_singles(&self, batch: &mut Batch, out: &mut Vec<i64>) -> bool {
+        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = *self.layout;
+        let has_singles = !missing && self.is_read_in_batches();
+        if has_singles && field.width == 0 {
+            out.resize(out.len() + batch.rows.len(), min);
+        } else if has_singles {
+            out.extend(self.fields_in(batch).map(move |field| min.wrapping_add_unsigned(field.wrapping_mul(divisor))));
+        }
+        has_singles
+    }
+
+    fn packed_positions(&self) -> Option<(&Lines, Strings)> {
+        if let Overflow::Positions(strings) = self.layout.overflow { Some((self.file, strings)) } else { None }
     }
 
     fn distinct(&self) -> usize {

@@ -152,10 +152,11 @@ impl Vocabulary {
         self.census.lock().end > seq
     }
 
-    /// Numbers the texts of rows with these seqs, which come after all that it has numbered before.
+    /// Numbers the texts of rows with these seqs, which come after all that it has numbered before. Those of some fields, which ascend,
+    /// are `left_out`.
     pub fn number(
         self: &Arc<Self>,
-        texts: &Texts,
+        (texts, left_out): (&Texts, &[FieldId]),
         seqs: &[Seq],
         dropped: &RowSet,
         breaks: &Breaks,
@@ -177,14 +178,15 @@ impl Vocabulary {
         let mut mentions = Vec::with_capacity(2 * BATCH);
         let mut batches = 0;
         let kept = || dropped.others(0..seqs.len() as RowId);
+        let texts_of = |row| texts.of(row).filter(|text| left_out.binary_search(&text.field()).is_err());
         if first_new < FEW_WORDS {
-            numbering.begin_with_commonest(kept().take(ROWS_FOR_RANKING).flat_map(|row| texts.of(row)), seqs[0]);
+            numbering.begin_with_commonest(kept().take(ROWS_FOR_RANKING).flat_map(texts_of), seqs[0]);
         }
         for row in kept() {
             let seq = seqs[row as usize];
             let cells = &mut numbering.cells;
             starts.push(cells.len() as u32);
-            for (text, terms) in texts.of(row).map(|text| (text.field(), text.terms())) {
+            for (text, terms) in texts_of(row).map(|text| (text.field(), text.terms())) {
                 let header = cells.len();
                 cells.push(Cell(0));
                 let mut has_repeats = false;

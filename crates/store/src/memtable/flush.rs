@@ -3,9 +3,9 @@
 use super::frozen_terms::FrozenTerms;
 use super::stripes::AllStripes;
 use super::{Contents, Memtable};
-use epochal_model::{Epoch, Seq};
+use epochal_model::{Epoch, FieldId, Seq, Signature, length};
 use epochal_platform::Dir;
-use epochal_segment::column::ColumnKey;
+use epochal_segment::column::{Column, ColumnKey};
 use epochal_segment::damage::ensure_intact;
 use epochal_segment::deletes::RowSet;
 use epochal_segment::vocabulary::{Numbered, Vocabulary};
@@ -60,6 +60,27 @@ impl Contents {
         by_pin.collect()
     }
 
+    /// The fields, ascending, most of whose words are in texts that are too long to have companions. A search of such a field
+    /// probes for most of its candidates in any case, so it is not worth the features of the few others, which can outweigh all postings.
+    fn long_texts(&self) -> Vec<FieldId> {
+        const SAMPLED_ROWS: usize = 512;
+        /// Some of its words are repeated, as a rule.
+        const MAX_SHORT_LENGTH: i64 = Signature::MAX_WORDS as i64 * 5 / 4;
+        let with_signatures = self.all_columns().filter_map(|column| match column.key {
+            ColumnKey::Signatures(id) => Some((id.field()?, self.column_at(self.column(ColumnKey::Numbers(id))?))),
+            _ => None,
+        });
+        let is_long = |lengths: &Column| {
+            let rows = (0..self.ranks.rows).step_by(self.ranks.rows as usize / SAMPLED_ROWS + 1);
+            let weighed = rows.flat_map(|row| lengths.of(row)).map(|&code| i64::from(length::decode(code as u8)));
+            let weighed = weighed.map(|words| if words > MAX_SHORT_LENGTH { words } else { -words });
+            weighed.sum::<i64>() > 0
+        };
+        let mut fields = Vec::from_iter(with_signatures.filter(|(_, it)| is_long(it)).map(|(field, _)| field));
+        fields.sort_unstable();
+        fields
+    }
+
     fn offsets(&self) -> impl Iterator<Item = u64> {
         rank::offsets(self.ranks.words.iter().copied()).map(u64::from)
     }
@@ -76,7 +97,8 @@ impl Frozen<'_> {
     ) -> io::Result<()> {
         if !self.contents.texts.is_empty() {
             let seqs = Vec::from_iter(self.contents.offsets().map(|offset| base + offset));
-            self.numbered = Some(vocabulary.number(&self.contents.texts, &seqs, dropped, breaks)?);
+            self.numbered =
+                Some(vocabulary.number((&self.contents.texts, &self.contents.long_texts()), &seqs, dropped, breaks)?);
         }
         Ok(())
     }

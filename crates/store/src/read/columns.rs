@@ -6,7 +6,7 @@ use crate::memtable::Memtable;
 use crate::{Key, RowId};
 use epochal_segment::column::{Bounds, Column, ColumnKey, Shape};
 use epochal_segment::time_limit::count_values;
-use epochal_segment::{Cells, Encoding, Layout, Members, RowArray, SourceColumn};
+use epochal_segment::{Cells, Encoding, Layout, Members, Overflow, RowArray, SourceColumn};
 use std::{cell::Cell, ops::RangeInclusive};
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
@@ -302,9 +302,10 @@ fn plain(values: &[i64]) -> RowArray<'_> {
 
 #[inline]
 fn each_array_in(cells: Cells<'_>, rows: &[RowId], each: impl FnMut(usize, RowArray)) {
-    match cells.layout.list().filter(|list| list.width > 0) {
-        Some(list) => cells.each_array(list, counted(rows), each),
-        None => each_value_in(cells, rows, |value| value, each),
+    match &cells.layout.overflow {
+        Overflow::Positions(strings) => cells.each_text(strings, counted(rows), each),
+        Overflow::List(list) if list.width > 0 => cells.each_array(list, counted(rows), each),
+        _ => each_value_in(cells, rows, |value| value, each),
     }
 }
 
