@@ -95,7 +95,8 @@ impl PinnedSnapshot {
         segments.extend(young.iter().map(|young| Settled {
             segment: young.segment.clone(),
             dead: Arc::new(RowSet::of_range(young.born[pin]..young.segment.rows.len())),
-            // Nothing is merged from here.
+            // Nothing is merged or saved from here.
+            later_deaths: None,
             dead_share: 0.0,
             overrun: Arc::default(),
             lists: Listing::new(young.run.clone(), &young.segment),

@@ -77,3 +77,25 @@ pub mod sweeping {
     /// Garbage may take all of the machine's memory but this share, which is for the kernel, logs, flushes and merges.
     pub const MEMORY_KEPT_FREE: f64 = 0.07;
 }
+
+/// The merge of a small table whose writes have stopped. See `journal/storage/long-texts-in-fewer-bytes.md`.
+pub mod resting {
+    /// A larger table's dictionaries are a small share of it.
+    pub const MAX_BYTES: f64 = 128e6;
+    /// A table is at rest so long after its last flush, and a second more for so many bytes. However its writes come, these merges
+    /// then take under a twentieth of a core.
+    pub const MIN_REST: std::time::Duration = std::time::Duration::from_secs(30);
+    pub const BYTES_FOR_A_SECOND: f64 = 2e6;
+    /// It is merged if this share of it is garbage, or outside its largest run.
+    pub const MIN_CHANGED: f64 = 0.1;
+    /// With up to so many rows, it is made lean.
+    pub const MAX_LEAN_ROWS: u32 = 1 << 17;
+}
+
+/// Where a checkpoint's dead rows are saved. See `journal/storage/what-a-commit-costs.md`.
+pub mod checkpoints {
+    /// If they take less, they are all in the manifest, and a commit syncs no second file.
+    pub const MIN_DEAD_FILE_BYTES: usize = 256 << 10;
+    /// The file is written anew once the manifest has this share of them.
+    pub const MAX_SHARE_IN_MANIFEST: f64 = 0.125;
+}

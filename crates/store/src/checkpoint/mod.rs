@@ -13,11 +13,14 @@
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
 //! A pin's record is replaced only to take out tables that nobody reads any more, so it suits the old manifest as well.
 
+mod dead_file;
 mod opener;
 
 use crate::pinned::PinnedSnapshot;
 use crate::runs::{self, Listing};
 use bytes::Bytes;
+use dead_file::{DeadFile, DeadFileRecord, LaterDeaths};
+use epochal_compat::Since;
 use epochal_model::{Epoch, Era, IndexId, LogTime, Seq};
 use epochal_platform::Dir;
 use epochal_segment::codec::damaged;
@@ -39,6 +42,8 @@ pub struct Checkpoint {
     pub time: LogTime,
     pub era: Era,
     pub tables: BTreeMap<IndexId, Vec<Settled>>,
+    /// Set if some of its dead rows are saved apart from the manifest. A pin's record has them all in any case.
+    pub dead_file: Option<DeadFile>,
 }
 
 impl Checkpoint {
@@ -58,6 +63,8 @@ impl Checkpoint {
 pub struct Settled {
     pub segment: Arc<Segment>,
     pub dead: Arc<RowSet>,
+    /// Those that the checkpoint's [file](dead_file) lacks, if that has any of the segment.
+    pub later_deaths: Option<LaterDeaths>,
     /// Their share of its bytes.
     pub dead_share: f64,
     /// If a merge of it was given up for want of room, how many times its estimate that had come to.
@@ -75,7 +82,7 @@ impl Settled {
         segment.settle(&dead, &RowSet::default(), epoch);
         let (dead_share, overrun) = (segment.share_of(&dead), Arc::default());
         let (lists, _hold) = (Listing::new(run, &segment), segment.deletes.epochs.hold(epoch));
-        Settled { segment, dead, dead_share, overrun, lists, sweep: None, _hold }
+        Settled { segment, dead, later_deaths: None, dead_share, overrun, lists, sweep: None, _hold }
     }
 
     /// Moves on to a later checkpoint.
@@ -84,6 +91,7 @@ impl Settled {
         self.segment.settle(&dead, &self.dead, epoch);
         if dead.len() != self.dead.len() {
             self.dead_share = self.segment.share_of(&dead);
+            self.later_deaths.iter_mut().for_each(|later| later.add(dead.difference(&self.dead)));
         }
         self.dead = Arc::new(dead);
         self._hold = self.segment.deletes.epochs.hold(epoch);
@@ -99,6 +107,19 @@ struct Manifest {
     checkpoint: Record,
     pins: BTreeSet<Epoch>,
     pinned_snapshots: Vec<Epoch>,
+    /// The record then has no dead rows for the segments that this has.
+    dead_file: Since<10, Option<DeadFileRecord>>,
+}
+
+impl Manifest {
+    /// That of a directory, if it has one, with all dead rows in its record.
+    fn load(dir: &Dir) -> io::Result<Option<Manifest>> {
+        let Some(mut manifest) = dir.load::<Manifest>(MANIFEST)? else { return Ok(None) };
+        if let Since(Some(dead_file)) = &manifest.dead_file {
+            manifest.checkpoint.take_dead_rows(dead_file.read(dir)?);
+        }
+        Ok(Some(manifest))
+    }
 }
 
 /// A copy of a store at its last checkpoint, pins included. Its bytes stay readable for as long as it is held.
@@ -154,6 +175,9 @@ impl Export {
     ) -> io::Result<Export> {
         let bytes = |files: &BTreeMap<String, Bytes>| files.values().map(|bytes| bytes.len() as u64).sum::<u64>();
         let mut files: BTreeMap<_, _> = checkpoint.files().collect();
+        if let Some(name) = checkpoint.dead_file.as_ref().map(DeadFile::name) {
+            files.insert(name.clone(), before.file(&name).map_or_else(|| dir.map(&name), Ok)?);
+        }
         let current_bytes = bytes(&files);
         for pinned in pinned_snapshots.values() {
             files.extend(pinned.files());
@@ -189,12 +213,14 @@ pub fn save(
     for pinned in pinned_snapshots.values().filter(|pinned| before.file(&pinned_name(pinned.epoch)).is_none()) {
         dir.save(&pinned_name(pinned.epoch), &PinnedRecord::of(pinned))?;
     }
+    let dead_file = DeadFileRecord::of(checkpoint);
     dir.save(
         MANIFEST,
         &Manifest {
-            checkpoint: Record::of(checkpoint),
+            checkpoint: Record::of(checkpoint, dead_file.as_ref()),
             pins,
             pinned_snapshots: pinned_snapshots.keys().copied().collect(),
+            dead_file: Since(dead_file),
         },
     )?;
     Export::new(dir, checkpoint, pinned_snapshots, before)
@@ -214,9 +240,10 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
     // An earlier process may have died before its last manifest was durable, and we are about to rely on it.
     dir.sync()?;
     let mut loaded = Loaded::default();
-    if let Some(manifest) = dir.load::<Manifest>(MANIFEST)? {
+    if let Some(manifest) = Manifest::load(dir)? {
         let mut opener = Opener::new(dir);
-        loaded.checkpoint = opener.checkpoint(manifest.checkpoint)?;
+        let dead_file = manifest.dead_file.0.map(|it| it.file);
+        loaded.checkpoint = Arc::new(Checkpoint { dead_file, ..opener.checkpoint(manifest.checkpoint)? });
         loaded.pins = manifest.pins;
         for epoch in manifest.pinned_snapshots {
             let name = pinned_name(epoch);
@@ -225,7 +252,7 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
             loaded.pinned_snapshots.insert(epoch, opener.pinned_snapshot(record)?);
         }
         loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pinned_snapshots, &Export::default())?;
-        loaded.next_segment = opener.next_id();
+        loaded.next_segment = opener.next_id().max(dead_file.map_or(0, |it| it.id + 1));
         opener.headers().for_each(|header| header.live_postings.log_after(loaded.checkpoint.epoch));
         let runs = loaded.checkpoint.tables.values().flat_map(|table| runs::all_runs(table));
         runs.for_each(|(run, _, segments)| runs::weigh(run, segments));
@@ -256,7 +283,7 @@ pub struct Flaws {
 
 /// Opens those of the checkpoint's segments that are sound enough, if there is a manifest. It changes nothing.
 pub fn salvage(dir: &Dir, soundness: Soundness) -> io::Result<Option<(Checkpoint, Flaws)>> {
-    let Some(manifest) = dir.load::<Manifest>(MANIFEST)? else { return Ok(None) };
+    let Some(manifest) = Manifest::load(dir)? else { return Ok(None) };
     let mut opener = Opener::new(dir);
     let (checkpoint, flaws) = opener.salvage(manifest.checkpoint, soundness)?;
     checkpoint.runs().for_each(|run| run.header.live_postings.log_after(checkpoint.epoch));

@@ -1,5 +1,6 @@
 //! The records of checkpoints and pins, and how the files that they name are opened.
 
+use super::dead_file::DeadFileRecord;
 use super::{Checkpoint, Flaws, Settled};
 use crate::RowId;
 use crate::pinned::{PinnedSnapshot, Young};
@@ -78,8 +79,12 @@ impl SegmentName {
 }
 
 impl Record {
-    pub fn of(checkpoint: &Checkpoint) -> Record {
-        let of_segment = |it: &Settled| (SegmentName::of(&it.segment, it.run()), it.dead.clone());
+    /// It leaves out the dead rows that are in a file.
+    pub fn of(checkpoint: &Checkpoint, dead_file: Option<&DeadFileRecord>) -> Record {
+        let of_segment = |it: &Settled| {
+            let is_in_file = dead_file.is_some_and(|file| file.has(it.segment.id));
+            (SegmentName::of(&it.segment, it.run()), if is_in_file { Arc::default() } else { it.dead.clone() })
+        };
         let tables = checkpoint.tables.iter().map(|(&index, table)| (index, table.iter().map(of_segment).collect()));
         let runs = checkpoint.tables.iter().map(|(&index, table)| (index, RunRecord::all_of(table)));
         Record {
@@ -88,6 +93,13 @@ impl Record {
             tables: tables.collect(),
             era: Since(checkpoint.era),
             runs: Since(runs.filter(|(_, runs)| !runs.is_empty()).collect()),
+        }
+    }
+
+    /// Puts those back, given by the numbers of their segments.
+    pub fn take_dead_rows(&mut self, mut all: BTreeMap<u64, Arc<RowSet>>) {
+        for (name, dead) in self.tables.values_mut().flatten() {
+            all.remove(&name.id).into_iter().for_each(|found| *dead = found);
         }
     }
 }
@@ -132,7 +144,7 @@ impl PinnedRecord {
         PinnedRecord {
             epoch: pinned.epoch,
             pins: pinned.pins.clone(),
-            base: Record::of(&pinned.base),
+            base: Record::of(&pinned.base, None),
             young: pinned.young.iter().map(|(&index, young)| (index, young.iter().map(record).collect())).collect(),
             deletes: deletes.collect(),
         }
@@ -167,9 +179,9 @@ impl<'a> Opener<'a> {
         self.own_runs.values().map(|run| &run.header).chain(self.headers.values())
     }
 
-    pub fn checkpoint(&mut self, record: Record) -> io::Result<Arc<Checkpoint>> {
+    pub fn checkpoint(&mut self, record: Record) -> io::Result<Checkpoint> {
         let Record { epoch, time, tables, era: Since(era), runs: Since(mut runs) } = record;
-        let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
+        let mut checkpoint = Checkpoint { epoch, time, era, ..Checkpoint::default() };
         for (index, records) in tables {
             let runs = self.shared_runs(runs.remove(&index).unwrap_or_default(), time)?;
             let table = checkpoint.tables.entry(index).or_default();
@@ -180,13 +192,13 @@ impl<'a> Opener<'a> {
                 table.push(settle(segment, lists, dead, epoch));
             }
         }
-        Ok(Arc::new(checkpoint))
+        Ok(checkpoint)
     }
 
     /// The same, without the segments that are not sound enough.
     pub fn salvage(&mut self, record: Record, soundness: Soundness) -> io::Result<(Checkpoint, Flaws)> {
         let Record { epoch, time, tables, era: Since(era), runs: Since(mut runs) } = record;
-        let mut checkpoint = Checkpoint { epoch, time, era, tables: BTreeMap::new() };
+        let mut checkpoint = Checkpoint { epoch, time, era, ..Checkpoint::default() };
         let mut flaws = Flaws::default();
         for (index, records) in tables {
             let records_of_runs = runs.remove(&index).unwrap_or_default();
@@ -228,7 +240,7 @@ impl<'a> Opener<'a> {
         &mut self,
         PinnedRecord { epoch, pins, base, young, deletes }: PinnedRecord,
     ) -> io::Result<Arc<PinnedSnapshot>> {
-        let mut pinned = PinnedSnapshot { epoch, pins, base: self.checkpoint(base)?, young: BTreeMap::new() };
+        let mut pinned = PinnedSnapshot { epoch, pins, base: self.checkpoint(base)?.into(), young: BTreeMap::new() };
         for (index, records) in young {
             for YoungRecord { segment: name, born, rewinds_checksum } in records {
                 let segment = self.segment(&name, Soundness::Whole)?;

@@ -1,6 +1,7 @@
 //! Finds the next merge, and keeps others from its sources until it has ended.
 
 use super::policy::{Candidate, most_written, overrun};
+use super::resting;
 use super::sweeping::{self, Choice, RunCandidate, Sizes, SweepCandidate, Sweeping};
 use crate::checkpoint::{Checkpoint, Settled};
 use crate::runs::{self, by_run};
@@ -9,6 +10,7 @@ use crate::tuning::merging::{
     LONG_PIN, MAX_DEAD_IF_HELD, MAX_SEGMENTS_IF_HELD, MIN_FREE_FOR_A_BYTE, MIN_HELD_BYTES, MIN_LEAN_BYTES,
     MIN_LEAN_ROW_BYTES, WEIGHT_OF_PINNED_GARBAGE,
 };
+use crate::tuning::resting::MAX_LEAN_ROWS;
 use crate::tuning::sweeping::MAX_PAUSE;
 use epochal_model::{Epoch, IndexId, LogTime};
 use epochal_platform::paging::{is_memory_crowded, is_memory_tight};
@@ -46,6 +48,8 @@ pub(super) struct Claim {
     pub is_behind: bool,
     /// Whether another merge of their table is under way.
     is_beside: bool,
+    /// Whether that is [at rest](resting).
+    is_at_rest: bool,
 }
 
 impl Claim {
@@ -82,7 +86,10 @@ impl Claim {
                 (step.or_else(|| policy.choose(whole, room).map(Choice::Whole)), policy.is_behind(whole))
             };
             let slimming = || store.worth_slimming(segments, &table, sizes.is_swept.then_some(&sweeping), room);
-            let Some(chosen) = chosen.or_else(slimming) else { continue };
+            let is_at_rest = chosen.is_none() && kept.lets_rest(store, index);
+            let at_rest =
+                || resting::choose(&everything[..table.len()], room).filter(|_| is_at_rest).map(Choice::Whole);
+            let Some(chosen) = chosen.or_else(at_rest).or_else(slimming) else { continue };
 
             let first_of = |run: usize| table[..run].iter().map(|run| run.segments.len()).sum::<usize>();
             let of_runs = |runs: &Range<usize>| first_of(runs.start)..first_of(runs.end);
@@ -104,7 +111,7 @@ impl Claim {
             }
             let is_beside = table.iter().any(|run| run.lists.claimed || run.segments.iter().any(|it| it.claimed));
             let (store, sources, epoch) = (store.clone(), segments[places].to_vec(), checkpoint.epoch);
-            let claim = Claim { store, index, sources, epoch, work, expected_bytes, is_behind, is_beside };
+            let claim = Claim { store, index, sources, epoch, work, expected_bytes, is_behind, is_beside, is_at_rest };
             claimed.extend(claim.ids());
             batch.push(claim);
         }
@@ -115,8 +122,18 @@ impl Claim {
     pub(super) fn of(store: &Arc<Shared>, index: IndexId, sources: Vec<Settled>) -> Claim {
         let whole = sweeping::everything(&candidates(&sources, LogTime::default()));
         let (epoch, expected_bytes) = (store.state.read().checkpoint.epoch, most_written(&whole, &whole));
-        let (work, is_behind, is_beside) = (Work::Whole, false, false);
-        let claim = Claim { store: store.clone(), index, sources, epoch, work, expected_bytes, is_behind, is_beside };
+        let (work, is_behind, is_beside, is_at_rest) = (Work::Whole, false, false, false);
+        let claim = Claim {
+            store: store.clone(),
+            index,
+            sources,
+            epoch,
+            work,
+            expected_bytes,
+            is_behind,
+            is_beside,
+            is_at_rest,
+        };
         store.maintenance.claimed.lock().extend(claim.ids());
         claim
     }
@@ -138,7 +155,8 @@ impl Claim {
         is_memory_crowded() && !self.is_beside && self.store.policy().is_full_sized(self.expected_bytes)
     }
 
-    /// What is merged is full for as long as the machine has room for that. As it fills, merges make it lean.
+    /// What is merged is full for as long as the machine has room for that. As it fills, merges make it lean. So is a table at
+    /// rest whose rows are few enough to be found in the processor's cache, since their copies would save its searches little.
     pub(super) fn style(&self) -> io::Result<Style> {
         let store = &self.store;
         let rows: u64 = self.sources.iter().map(|it| it.segment.bytes()).sum();
@@ -148,7 +166,8 @@ impl Claim {
         };
         let own_bytes = store.state.read().export.space().current_bytes;
         let is_tight = is_large && (is_memory_tight() || store.dir.free_bytes()? / MIN_FREE_FOR_A_BYTE < own_bytes);
-        Ok(if is_tight || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
+        let is_small = self.is_at_rest && store.options.searched && runs::living(&self.sources) <= MAX_LEAN_ROWS;
+        Ok(if is_tight || is_small || store.maintenance.spares_bytes.load(Relaxed) { Style::Lean } else { Style::Full })
     }
 
     /// Keeps the merge from being begun again until there is room for so many times what was expected.
@@ -225,6 +244,12 @@ impl Kept {
             are_all: has_new_pin || store.host.now() < *store.maintenance.lent_until.lock(),
             is_disk_tight: store.maintenance.spare_bytes.load(Relaxed) < state.export.space().current_bytes * stores,
         }
+    }
+
+    /// Whether a table is at rest, with no new write, and its merge would free its files.
+    fn lets_rest(&self, store: &Shared, index: IndexId) -> bool {
+        let is_written = || store.state.read().tables.get(&index).is_none_or(|table| !table.memtables.is_empty());
+        !self.are_all && self.bases.is_empty() && store.maintenance.rests.has_begun(index) && !is_written()
     }
 
     /// Marks those of a table's runs that are to be left alone, and has the garbage that pins keep count for less.

@@ -1,5 +1,6 @@
 //! A flush: writes the oldest frozen generation of memtables to segments, and moves the checkpoint up to its epoch.
 
+use super::{Candidate, candidates, everything, policy::sum};
 use crate::BLOCK;
 use crate::checkpoint::Settled;
 use crate::memtable::Memtable;
@@ -96,7 +97,8 @@ impl Shared {
             let settled = Settled::new(segment.clone(), run.clone(), Arc::default(), epoch);
             checkpoint.tables.entry(*index).or_default().push(settled);
         }
-        for table in checkpoint.tables.values_mut() {
+        generation.dropped.iter().for_each(|&index| self.maintenance.rests.forget(index));
+        for (index, table) in &mut checkpoint.tables {
             let mut has_deaths = false;
             for settled in &mut *table {
                 let segment = &*settled.segment;
@@ -107,6 +109,10 @@ impl Shared {
                 settled.advance(dead, epoch);
             }
             runs::all_runs(table).filter(|_| has_deaths).for_each(|(run, _, segments)| runs::weigh(run, segments));
+            if has_deaths || generation.memtables.contains_key(index) {
+                let bytes = sum(&everything(&candidates(table, generation.time)), Candidate::live_bytes);
+                self.maintenance.rests.note_flush(*index, bytes, self.host.now());
+            }
         }
         self.commit(manifest, checkpoint, Some((&generation, pinned)), hand_over_deletes)
     }

@@ -14,6 +14,7 @@ mod loading;
 mod merge;
 mod policy;
 mod refill;
+mod resting;
 mod room;
 mod scrub;
 #[cfg(test)]
@@ -26,7 +27,7 @@ pub use claim::candidates;
 pub use policy::{Candidate, Policy};
 pub use sweeping::everything;
 
-use crate::checkpoint::{self, Checkpoint};
+use crate::checkpoint::{self, Checkpoint, Settled};
 use crate::commons::Commons;
 use crate::pinned::PinnedSnapshot;
 use crate::store::{Generation, Shared, Store, Table};
@@ -37,9 +38,10 @@ use epochal_model::IndexId;
 use epochal_platform::paging::MemoryUse;
 use epochal_segment::check_open;
 use epochal_segment::vocabulary::Vocabulary;
-use epochal_segment::{self as segment, Breaks, Header};
+use epochal_segment::{self as segment, Breaks, Format, Header};
 use loading::Traffic;
 use parking_lot::{Mutex, MutexGuard};
+use resting::Rests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -82,6 +84,7 @@ pub struct Maintenance {
     pub assumed_memory: Mutex<Option<MemoryUse>>,
     merged_by_hand: Mutex<Merged>,
     pub traffic: Traffic,
+    rests: Rests,
     borrowed_vocabularies: Mutex<BTreeMap<IndexId, Arc<Vocabulary>>>,
     next_segment: AtomicU64,
     closed: AtomicBool,
@@ -100,6 +103,7 @@ impl Maintenance {
             assumed_memory: Default::default(),
             merged_by_hand: Default::default(),
             traffic: Default::default(),
+            rests: Default::default(),
             borrowed_vocabularies: Default::default(),
             next_segment: next_segment.into(),
             closed: Default::default(),
@@ -120,6 +124,7 @@ impl Store {
             damage = self.0.until(|| self.damage().cloned()) => Err(damage.into()),
             damage = self.scrub() => Err(damage.into()),
             never = self.0.watch_traffic() => Ok(never),
+            never = self.0.watch_rests() => Ok(never),
             never = self.keep_word_lists() => Ok(never),
             stopped = self.flush_in(flushes) => stopped,
             stopped = self.merge_in(merges) => stopped,
@@ -277,17 +282,17 @@ impl Shared {
     fn commit(
         &self,
         _manifest: MutexGuard<'_, ()>,
-        checkpoint: Checkpoint,
+        mut checkpoint: Checkpoint,
         flushed: Option<(&Generation, Option<PinnedSnapshot>)>,
         mut hand_over_deletes: impl FnMut(),
     ) -> io::Result<()> {
-        let checkpoint = Arc::new(checkpoint);
-        let (pins, mut pinned_snapshots, before) = {
+        let (pins, mut pinned_snapshots, before, format) = {
             let state = self.state.read();
             (
                 state.pins.range(..=checkpoint.epoch).copied().collect(),
                 state.pinned_snapshots.clone(),
                 state.export.clone(),
+                state.format,
             )
         };
         let (flushed, pinned) = flushed.unzip();
@@ -305,7 +310,10 @@ impl Shared {
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
         check_open(closed)?;
-        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &saved)
+        let new_id = (format >= Format::V5).then_some(|| self.maintenance.next_segment.fetch_add(1, Relaxed));
+        let export = checkpoint
+            .file_dead_rows(&self.dir, new_id)
+            .and_then(|()| checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &saved))
             .inspect_err(|_| closed.store(true, Relaxed))?;
         tracing::debug!(epoch = checkpoint.epoch.0, pinned_snapshots = pinned_snapshots.len(), "saved a checkpoint");
         emit(Event::Checkpoint);
@@ -324,7 +332,7 @@ impl Shared {
                 state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()).into());
             }
         }
-        let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
+        let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint.into());
         let old_snapshots = std::mem::replace(&mut state.pinned_snapshots, pinned_snapshots);
         state.export = export.clone();
         drop((state, writer));
@@ -337,7 +345,11 @@ impl Shared {
     /// a row or bring one back for good.
     fn verify_deletes(&self, new: &Checkpoint, flushed: Option<&Generation>) {
         let old = self.state.read().checkpoint.clone();
-        for settled in old.tables.values().chain(new.tables.values()).flatten() {
+        // A merge neither reads nor saves those of the other segments, if they are in a file.
+        let is_in_file = |it: &&Settled| flushed.is_none() && it.later_deaths.is_some();
+        let untouched = BTreeSet::from_iter(new.tables.values().flatten().filter(is_in_file).map(|it| it.segment.id));
+        let all = old.tables.values().chain(new.tables.values()).flatten();
+        for settled in all.filter(|it| !untouched.contains(&it.segment.id)) {
             settled.dead.verify();
             settled.segment.deletes.verify();
         }

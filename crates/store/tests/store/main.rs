@@ -3,6 +3,7 @@
 mod attachments;
 mod copies;
 mod damage;
+mod dead_file;
 mod faults;
 mod formats;
 mod liveness;
@@ -11,6 +12,7 @@ mod model;
 mod packing;
 mod rules;
 mod sweeps;
+mod texts;
 mod threads;
 mod tight_disk;
 

@@ -200,3 +200,39 @@ fn on_a_crowded_machine_each_large_segment_is_made_lean_once() {
         assert!(store.usage().tables[0].bytes < before && parts(&store) == 3);
     });
 }
+
+#[test]
+fn a_small_table_is_merged_to_one_lean_segment_once_its_writes_have_stopped_and_no_pin_keeps_it() {
+    World::run(1, async move |world| {
+        let host = world.machine("a").boot();
+        let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+        let _task = maintain(&host, &store);
+        let sleep = |seconds| tokio::time::sleep(Duration::from_secs(seconds));
+        for first in (0..4000).step_by(1000) {
+            apply(&store, 25, first == 3000, rows(first..first + 1000, 0));
+            sleep(25).await;
+        }
+        sleep(100).await;
+        assert_eq!(parts(&store), 4);
+        let before = store.usage().tables[0].bytes;
+        let (pin, time) = store.applied();
+        let (epoch, cluster_version) = (pin.next(), Since(ClusterVersion::NEWEST));
+        let head =
+            EpochHead { epoch, horizon: epoch, time, unpinned: vec![pin], cluster_version, ..Default::default() };
+        store.apply(&head, &[]).unwrap();
+        sleep(1).await;
+        assert!(parts(&store) == 1 && store.usage().tables[0].bytes < before * 2 / 3);
+
+        // A few more rows are not worth the merge, and many are only after another rest.
+        for (seqs, soon, later) in [(4000..4010, 2, 2), (4010..6000, 3, 1)] {
+            apply(&store, 1, false, rows(seqs, 0));
+            sleep(25).await;
+            assert_eq!(parts(&store), soon);
+            sleep(15).await;
+            assert_eq!(parts(&store), later);
+        }
+        let snapshot = store.snapshot(INDEX, store.checkpoint()).unwrap();
+        let prices = snapshot.rows(0..6000).into_iter().map(|row| row.unwrap().number(PRICE));
+        assert!(prices.eq((0..6000).map(|seq| Some(fastrand::Rng::with_seed(seq).i64(0..1 << 30)))));
+    });
+}
