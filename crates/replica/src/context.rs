@@ -106,8 +106,8 @@ impl Context {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let mut lenders = self.lenders(set, me);
-        lenders.retain(|peer| self.rpc.is_responsive(peer));
+        let (mut lenders, suspects): (Vec<_>, Vec<_>) =
+            self.lenders(set, me).into_iter().partition(|peer| self.rpc.is_responsive(peer));
         lenders.sort_by_cached_key(|peer| self.rpc.has_abandoned_downloads(peer));
         let mut calls = FuturesUnordered::new();
         let mut refusal = Refusal::Behind;
@@ -134,6 +134,12 @@ impl Context {
                     None => break,
                 },
                 () = is_time_for_the_next => {}
+            }
+        }
+        // That refusal costs a whole copy, which is worth the wait for a peer that may only seem silent.
+        for peer in suspects.iter().filter(|_| matches!(refusal, Refusal::Collected)) {
+            if let Ok(answer) = self.ask_peer(peer, request, MaxReply::Any).await {
+                return Ok(answer);
             }
         }
         Err(refusal)
