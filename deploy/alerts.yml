@@ -85,3 +85,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A continuous backup cannot restore the latest writes, and after ten minutes it has a gap. See its _continuous.
+
+      - alert: EpochalFollowerLags
+        expr: min by (job) (epochal_follower_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A follower is over a minute behind its source, or is still loading. Its _plugins/_replication/_all/_status says why.
+
+      - alert: EpochalFenced
+        expr: max by (job) (epochal_fenced) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A follower has taken this cluster's place. It takes no writes, and its answers grow old, so move its clients.

@@ -6,7 +6,7 @@ use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::params::parse_duration;
-use epochal_gateway::{Pin, PinInfo, PinPurpose, PinUse, ReadOptions, Reader};
+use epochal_gateway::{Pin, PinInfo, PinPurpose, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Epoch, ErrorKind};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     ]);
     body.finish()?;
     request.params.finish()?;
-    let found = check(&request, index, min_epoch, None).await?;
+    let Read { value: found, epoch: seen, stale, .. } = check(&request, index, min_epoch, None).await?;
     let purpose = || PinPurpose { application: request.application, ..PinPurpose::default() };
     let Request { gateway, deadline, .. } = request;
     let open =
@@ -48,24 +48,38 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     };
     // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
     let checking = Box::pin(check(&request, index, None, Some(PinUse { pin, keep_alive: None })));
-    if let Err(failure) = request.gateway.before_handing_out(pin, checking).await
-        && !failure.is_pin_missing()
-    {
-        request.gateway.abandon_pin(pin, request.deadline.left()).await;
-        return Err(failure);
-    }
+    let epoch = match request.gateway.before_handing_out(pin, checking).await {
+        // A follower's is one of its source's.
+        Ok(pinned) => pinned.epoch,
+        Err(failure) if failure.is_pin_missing() => {
+            if stale {
+                seen
+            } else {
+                pin.epoch
+            }
+        }
+        Err(failure) => {
+            request.gateway.abandon_pin(pin, request.deadline.left()).await;
+            return Err(failure);
+        }
+    };
     Ok(Reply::ok(&json!({
         "pit_id": encode(pin),
         "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
         "creation_time": request.deadline.now.0,
-        "epoch": pin.epoch,
+        "epoch": epoch,
     }))
     .telling_of(gateway.untold(pin)))
 }
 
 /// Refuses a name that a point in time cannot stand for. It knows only its index, and not the alias that it was opened by.
 /// Gives the name of that index.
-async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin: Option<PinUse>) -> Result<String> {
+async fn check(
+    request: &Request<'_>,
+    name: &str,
+    min_epoch: Option<Epoch>,
+    pin: Option<PinUse>,
+) -> Result<Read<String>> {
     let look = |reader: &Reader| {
         let index = names::find(reader, name)?;
         reader.check_revealed(&index)?;
@@ -79,16 +93,7 @@ async fn check(request: &Request<'_>, name: &str, min_epoch: Option<Epoch>, pin:
         Ok(index.name.clone())
     };
     let options = ReadOptions { min_epoch, pin, timeout: request.deadline.left() };
-    request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?.value
-}
-
-/// Has a pin that is opened next be of this epoch or a later one. A pin's is fresh, so at least that of any read before it.
-pub async fn wait_for(request: &Request<'_>, min_epoch: Option<Epoch>) -> Result<()> {
-    if min_epoch.is_some() {
-        let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
-        request.gateway.read(options, |_| async { Ok(()) }).await?;
-    }
-    Ok(())
+    request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?.transpose()
 }
 
 pub async fn close(request: Request<'_>) -> Result<Reply> {
@@ -127,11 +132,11 @@ async fn close_these(request: &Request<'_>, mut pins: Vec<Pin>) -> Result<Reply>
 
 pub async fn list(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    let describe = |&PinInfo { pin, keep_alive, opened, .. }: &PinInfo| {
+    let describe = |info @ &PinInfo { pin, keep_alive, opened, .. }: &PinInfo| {
         let keep_alive_ms = keep_alive.as_millis() as u64;
         // Java's high-level client needs one.
         let creation_time = opened.0.map_or(0, |time| time.0);
-        json!({"pit_id": encode(pin), "creation_time": creation_time, "keep_alive": keep_alive_ms, "epoch": pin.epoch})
+        json!({"pit_id": encode(pin), "creation_time": creation_time, "keep_alive": keep_alive_ms, "epoch": info.shown_epoch()})
     };
     let open = request.gateway.pins(request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"pits": open.iter().map(describe).collect::<Json>()})))

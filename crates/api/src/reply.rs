@@ -45,7 +45,8 @@ pub struct Reply {
     /// A further member of the body.
     batches: Option<Batches>,
     epoch: Option<Epoch>,
-    /// If it is stale.
+    is_stale: bool,
+    /// If it is stale because its gateway is cut off.
     pub expiry: Option<Expiry>,
     /// If it is an error, the length of the body before anything was added to it.
     error_bytes: Option<usize>,
@@ -64,6 +65,7 @@ impl Reply {
             body,
             batches: None,
             epoch: None,
+            is_stale: false,
             expiry: None,
             error_bytes: None,
             is_let_through: false,
@@ -102,12 +104,12 @@ impl Reply {
             Ok(value) => render(value, snapshot),
             Err(failure) => Reply::from(failure).extended(|out| emit!(out, snapshot)),
         };
-        Reply { epoch: Some(read.epoch), expiry: read.expiry, ..reply }
+        Reply { epoch: Some(read.epoch), is_stale: read.stale, expiry: read.expiry, ..reply }
     }
 
     /// For a reply that has more in it than was read. Only a stale snapshot is named, and it bounds the reply's age.
     pub fn no_newer_than<T>(self, read: &Read<T>) -> Reply {
-        Reply { epoch: read.stale.then_some(read.epoch), expiry: read.expiry, ..self }
+        Reply { epoch: read.stale.then_some(read.epoch), is_stale: read.stale, expiry: read.expiry, ..self }
     }
 
     /// For the only reply that has the id of a pin.
@@ -196,7 +198,7 @@ impl Reply {
             headers.insert(const { HeaderName::from_static("epochal-epoch") }, epoch.0.into());
         }
         // Not every body has a place to say so.
-        if self.expiry.is_some() {
+        if self.is_stale {
             headers.insert(const { HeaderName::from_static("epochal-stale") }, HeaderValue::from_static("true"));
         }
         if self.status == StatusCode::UNAUTHORIZED {

@@ -439,6 +439,11 @@ impl Client {
         self.read_from_any(&crate::messages::ReadHistory { after, epoch, catalog_version }).await
     }
 
+    /// Likewise, the idempotency keys from a number on that were claimed between two epochs.
+    pub async fn key_page(&self, after: Option<Epoch>, through: Epoch, from: u64) -> crate::KeyPage {
+        self.read_from_any(&crate::messages::ReadKeys { after, through, from }).await
+    }
+
     async fn read_from_any<T: Default, R: Request<Reply = Option<T>>>(&self, request: &R) -> T {
         // The leader has enough to do.
         let first = self.responsive_from(self.leader.load(Relaxed) + 1);

@@ -97,10 +97,12 @@ pub enum JobEffect {
     Reveal(FillChange, Arc<GlobalState>),
     /// Has each batch for the source of a live reindex wait so long, for a while. Beyond a second, bulks are rationed instead.
     SlowWrites(IndexId, Duration),
+    /// From cluster version 10.
+    Replicate(crate::ReplicationEffect),
 }
 
 /// What a backup holds beside its indexes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GlobalState {
     /// Of both kinds.
     pub templates: Vec<Arc<IndexTemplate>>,

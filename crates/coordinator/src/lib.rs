@@ -17,6 +17,7 @@ mod job;
 mod leftovers;
 mod messages;
 mod proposal;
+mod replication;
 mod revision;
 mod roster;
 mod salvage;
@@ -42,10 +43,15 @@ pub use proposal::{
     Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Sender, Share, Stride, Transfer,
     Verdict,
 };
+pub use replication::{
+    Adoption, Blueprint, FollowerOrder, Following, IndexBlueprint, KeyPage, Promotion, Replication, ReplicationChange,
+    ReplicationEffect, SyncPoint,
+};
 pub use revision::{FormerIndex, RecentHistory, Revision};
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::{Coordinator, MAX_EPOCHS_UNDER_WAY};
+pub use state::replication::no_sync_point;
 pub use state::stamps::{Provenance, Stamp};
 pub use state::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, PIN_GRACE, PIN_REFUSAL, RETRY_TIME, UNCLAIMED_PIN_LIFE};
 

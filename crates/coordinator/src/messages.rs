@@ -30,6 +30,7 @@ requests! {
     240 => ReadJobs -> Option<Vec<JobInfo>>,
     241 => ReadJobRequest -> Option<Option<(Arc<JobRequest>, IdempotencyKey)>>,
     247 => ReadHistory -> Option<crate::RecentHistory>,
+    249 => ReadKeys -> Option<crate::KeyPage>,
     248 => ReadClock -> WallTime,
     260 => CallBack -> Option<Process>,
     261 => Identify -> Process,
@@ -235,6 +236,14 @@ pub(crate) struct ReadJobs(pub Option<JobId>, pub Epoch);
 /// Likewise, for what it takes to resume a job.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadJobRequest(pub JobId, pub Epoch);
+
+/// Likewise, for the idempotency keys from a number on that were claimed between two epochs. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadKeys {
+    pub after: Option<Epoch>,
+    pub through: Epoch,
+    pub from: u64,
+}
 
 /// Likewise, for what has happened after an earlier epoch.
 #[derive(Serialize, Deserialize)]

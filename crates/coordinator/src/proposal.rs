@@ -113,7 +113,7 @@ pub enum Intent {
     },
     /// Search an index in its new groups. The sender has seen that no version is alive which they lack.
     SwitchGroups(IndexId, Grouping),
-    /// Pin the epoch that this is sealed in.
+    /// Pin the epoch that this is sealed in. A follower pins its last [sync point](crate::SyncPoint) instead.
     OpenPin {
         /// The index of a client's point in time. A backup's pin has none, nor has a gateway's own.
         index: Option<String>,
@@ -211,6 +211,10 @@ pub enum Intent {
     PlaceUnmarked(IndexId, Term, Vec<u32>),
     /// Notes that an export of these indexes has begun whose slices go by the id.
     SliceById(Vec<IndexId>),
+    /// Gives an order to a follower, or to a fenced source.
+    ChangeReplication(crate::ReplicationChange),
+    /// Like [`Intent::OpenPin`] without an index, but even a follower pins the epoch that this is sealed in.
+    PinPresent(Duration, u64),
 }
 
 /// As many older rows as one epoch should transfer.

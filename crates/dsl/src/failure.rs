@@ -232,6 +232,7 @@ impl From<Error> for Failure {
             ErrorKind::Unforeseen => (409, "version_conflict_engine_exception"),
             ErrorKind::Script => (400, "script_exception"),
             ErrorKind::ScriptMissing => (404, "resource_not_found_exception"),
+            ErrorKind::AlreadyApplied => (409, "already_applied_exception"),
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
             ErrorKind::Overloaded | ErrorKind::TimedOut | ErrorKind::NoRoom | ErrorKind::Overtaken => {

@@ -15,7 +15,7 @@ use std::io;
 const EPOCH: ColumnId = ColumnId(0);
 const FIRST_SEQ: ColumnId = ColumnId(1);
 const BYTES: ColumnId = ColumnId(2);
-/// Only a block whose changes are each followed by their [`DocumentChange::original_seq`] has this.
+/// It is 1 if each change is followed by its [`DocumentChange::original_seq`], and 2 if by its original epoch too.
 const HAS_ORIGINALS: ColumnId = ColumnId(3);
 
 /// The length of a block's term, with which its blob begins.
@@ -56,35 +56,30 @@ pub(crate) struct Recorder {
     block: Vec<u8>,
     /// The first and the last of the block.
     seqs: Option<(Seq, Seq)>,
-    has_originals: bool,
+    /// See [`HAS_ORIGINALS`].
+    originals: i64,
 }
 
 impl Recorder {
     pub fn new(recording: Recording, epoch: Epoch) -> Recorder {
-        Recorder {
-            recording,
-            epoch,
-            rows: ChangeWriter::default(),
-            block: Vec::new(),
-            seqs: None,
-            has_originals: false,
-        }
+        Recorder { recording, epoch, rows: ChangeWriter::default(), block: Vec::new(), seqs: None, originals: 0 }
     }
 
     pub fn keeps_old(&self) -> bool {
         self.recording.keeps_old
     }
 
-    pub fn add(&mut self, mut change: LoggedChange, original_seq: Option<Seq>) {
-        if self.has_originals != original_seq.is_some() {
+    pub fn add(&mut self, mut change: LoggedChange, original_seq: Option<Seq>, original_epoch: Option<Epoch>) {
+        let originals = original_seq.into_iter().chain(original_epoch.map(|epoch| epoch.0));
+        if self.originals != originals.clone().count() as i64 {
             self.end_block();
-            self.has_originals = original_seq.is_some();
+            self.originals = originals.clone().count() as i64;
         }
         change.old_source.take_if(|_| !self.recording.keeps_old);
         self.seqs = Some((self.seqs.map_or(change.seq, |(first, _)| first), change.seq));
         postcard::to_io(&change, &mut self.block).expect("a vector takes any bytes");
-        if let Some(seq) = original_seq {
-            postcard::to_io(&seq, &mut self.block).expect("a vector takes any bytes");
+        for number in originals {
+            postcard::to_io(&number, &mut self.block).expect("a vector takes any bytes");
         }
         if self.block.len() >= BLOCK_BYTES {
             self.end_block();
@@ -103,8 +98,8 @@ impl Recorder {
         self.rows.number(EPOCH, self.epoch.0 as i64);
         self.rows.number(FIRST_SEQ, first as i64);
         self.rows.number(BYTES, self.block.len() as i64);
-        if self.has_originals {
-            self.rows.number(HAS_ORIGINALS, 1);
+        if self.originals > 0 {
+            self.rows.number(HAS_ORIGINALS, self.originals);
         }
         self.rows.blob(&last.to_be_bytes());
         self.rows.blob(&self.block);
@@ -127,15 +122,15 @@ pub fn read(volume: &Snapshot, request: &ReadChanges) -> io::Result<ChangeBlocks
         row.blob(&mut blob);
         let blob = Bytes::from(blob);
         let mut rest = &blob[TERM_BYTES..];
-        let has_originals = row.number(HAS_ORIGINALS).is_some();
+        let count = row.number(HAS_ORIGINALS).unwrap_or(0) as usize;
         while !rest.is_empty() {
             let logged;
             (logged, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             let LoggedChange { seq, version, change, id, routing, source, old_source } = logged;
-            let mut original_seq = Since(None);
-            if has_originals {
-                let (seq, behind) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-                (original_seq, rest) = (Since(Some(seq)), behind);
+            let mut originals = [None; 2];
+            for original in originals.iter_mut().take(count) {
+                let (number, behind) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                (*original, rest) = (Some(number), behind);
             }
             if seq >= from.seq && slice.has(id) {
                 let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
@@ -150,7 +145,8 @@ pub fn read(volume: &Snapshot, request: &ReadChanges) -> io::Result<ChangeBlocks
                     routing,
                     source,
                     old_source,
-                    original_seq,
+                    original_seq: Since(originals[0]),
+                    original_epoch: Since(originals[1].map(Epoch)),
                 });
             }
         }

@@ -483,7 +483,9 @@ impl<'a> Edit<'a> {
                 .map(|(lean, vectors)| Some(vectors?.splice(lean?, before)));
             self.surcharge += whole.iter().flatten().map(|it| (SPLICED_BYTE_COST * it.len()) as u64).sum::<u64>();
             let (source, old_source) = (whole[0].as_deref().or(source), whole[1].as_deref().or(old_source));
-            recorder.add(LoggedChange { seq, version: number, change, id, routing, source, old_source }, original_seq);
+            let logged = LoggedChange { seq, version: number, change, id, routing, source, old_source };
+            let logs_epoch = self.head.cluster_version.0 >= epochal_compat::ClusterVersion::V10;
+            recorder.add(logged, original_seq, original.filter(|_| logs_epoch).map(|it| it.epoch));
         }
         if let Some(old) =
             old_vectors.filter(|old| old.seq != NO_ROW && vectors.as_ref().is_none_or(|new| new.seq != old.seq))

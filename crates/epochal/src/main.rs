@@ -19,6 +19,7 @@ mod node;
 mod nodes;
 mod prepare;
 mod ready;
+mod replication;
 mod security;
 mod settings;
 mod status;
@@ -73,6 +74,10 @@ enum Command {
     Backup(backup::Options),
     /// Load a backup into a cluster of any size
     Restore(backup::restore::Options),
+    /// Have a new cluster follow another's continuous backup, and wait until it has caught up
+    Follow(replication::Follow),
+    /// Have a follower fence its source, and take its place
+    Promote(replication::Promote),
     /// After two disks of a set are lost: accept the loss, and make a backup of what stopped nodes still hold
     Salvage(backup::salvage::Options),
     /// Make a new directory from that of a stopped node or cluster which is too old for this build
@@ -118,6 +123,8 @@ fn run(command: Command) -> Result<()> {
         Command::Import(options) => import::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(options) => backup::restore::run(&options),
+        Command::Follow(options) => replication::follow(&options),
+        Command::Promote(options) => replication::promote(&options),
         Command::Salvage(options) => backup::salvage::run(&options),
         Command::Migrate(options) => migrate::run(&options),
         Command::PrepareUpgrade(options) => prepare::run(&options),

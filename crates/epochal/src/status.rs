@@ -33,6 +33,7 @@ pub struct Status {
     #[serde(default)]
     pub sets_sharing_a_zone: usize,
     write_block: Option<String>,
+    replication: Option<Replication>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
     /// A cluster of an older version does not say.
@@ -43,6 +44,28 @@ pub struct Status {
     pub policy: Policy,
     shards: Vec<Shard>,
     split_terms: Vec<SplitTerm>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "role", rename_all = "snake_case")]
+enum Replication {
+    Follower { repository: String, epoch: Option<u64>, lag_ms: u64 },
+    Fenced { epoch: u64 },
+}
+
+impl fmt::Display for Replication {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Replication::Follower { repository, epoch: Some(epoch), lag_ms } => {
+                let lag = *lag_ms as f64 / 1000.0;
+                write!(f, "a follower of [{repository}], at its source's epoch {epoch}, which is {lag:.1} s old")
+            }
+            Replication::Follower { repository, .. } => {
+                write!(f, "a follower of [{repository}], which is still loading")
+            }
+            Replication::Fenced { epoch } => write!(f, "fenced since epoch {epoch}: a follower has taken its place"),
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -260,6 +283,7 @@ impl fmt::Display for Status {
         if let sets @ 1.. = self.sets_sharing_a_zone {
             writeln!(f, "{sets} replica sets have two copies in one zone, whose loss could lose acknowledged writes")?;
         }
+        self.replication.iter().try_for_each(|role| writeln!(f, "{role}"))?;
         self.obstacles.iter().chain(&self.write_block).try_for_each(|trouble| writeln!(f, "{trouble}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.

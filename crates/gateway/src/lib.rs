@@ -17,6 +17,7 @@ mod punctual;
 mod read;
 mod regroup;
 mod relay;
+mod replication;
 mod repositories;
 mod slices;
 mod stalls;
@@ -29,6 +30,10 @@ mod write;
 
 pub use admin::{PinPurpose, Remapped, Terms, UntoldPin};
 pub use admission::Work;
+pub use epochal_coordinator::{
+    Adoption, Blueprint, FollowerOrder, Following, IndexBlueprint, Promotion, Replication, ReplicationChange,
+    ReplicationEffect,
+};
 pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, MAX_ALIASES, Pin, PinInfo};
 pub use epochal_coordinator::{
     Followed, GlobalState, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep,
@@ -72,6 +77,8 @@ pub struct Gateway(
     Option<Duration>,
     Option<read::sight::Sight>,
     Option<Arc<epochal_model::IdempotencyKey>>,
+    /// See [`Gateway::at_present`].
+    bool,
 );
 
 struct Shared {
@@ -139,9 +146,9 @@ impl Gateway {
             name,
             ids_made: AtomicU64::new(0),
         });
-        let gateway = Gateway(shared, None, None, None);
+        let gateway = Gateway(shared, None, None, None, false);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
-        host.spawn(gateway.clone().tend_hot_terms()).detach();
+        host.spawn(gateway.at_present().tend_hot_terms()).detach();
         host.spawn(stalls::watch(gateway.0.clone())).detach();
         write::start_forming_batches(&gateway.0);
         host.spawn(gateway.0.clone().share_lengths()).detach();
@@ -150,7 +157,7 @@ impl Gateway {
 
     /// For a request that reached this machine so long ago. A key is judged as of then, and otherwise as of the call.
     pub fn for_request(&self, age: Duration) -> Gateway {
-        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone(), self.3.clone())
+        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)), self.2.clone(), self.3.clone(), self.4)
     }
 
     /// Refuses a request if the cluster is overloaded, or has refused this node. It is cheap, and meant to be asked before anything else is done.

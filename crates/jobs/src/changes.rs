@@ -63,6 +63,9 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let next_page = |reader| async move { own_fault(page(&reader, name, cluster, start, slice, size).await) };
         let read = request.read(options, next_page).await?;
+        if read.stale && read.expiry.is_none() {
+            return Err(Failure::illegal("a follower has no feed until it is promoted; read its source's"));
+        }
         // A cursor may be ahead of a stale epoch, and a floor behind.
         if read.stale {
             return Err(ErrorKind::Unavailable
@@ -139,7 +142,7 @@ fn render(request: &Request<'_>, cluster: u64, read: Read<Result<(Arc<Index>, Ch
 }
 
 fn write_change(out: &mut Vec<u8>, change: &DocumentChange) {
-    let DocumentChange { id, epoch, seq, version, change, routing, source, old_source, original_seq } = change;
+    let DocumentChange { id, epoch, seq, version, change, routing, source, old_source, original_seq, .. } = change;
     let result = match change {
         Change::Created => "created",
         Change::Deleted => "deleted",

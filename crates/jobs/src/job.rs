@@ -23,6 +23,8 @@ pub trait Job: Sized + Send + Sync + 'static {
     const MAY_BE_UNRECORDED: bool = false;
     /// Its steps wait while its gateway turns such requests away.
     const GIVES_WAY_TO: Option<Work> = Some(Work::Write);
+    /// If so, a follower and a fenced source refuse it at once.
+    const CHANGES_INDEXES: bool = true;
 
     /// What the kind needs of its node, such as settings.
     type Context: Send + Sync + 'static;

@@ -27,4 +27,4 @@ mod tasks;
 pub use job::{Job, Stage};
 pub use runner::Jobs;
 pub use step::Step;
-pub use tasks::CONTINUOUS_BACKUP;
+pub use tasks::{CONTINUOUS_BACKUP, FOLLOWER, name_of as name_of_task};

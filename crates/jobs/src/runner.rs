@@ -62,6 +62,9 @@ impl Jobs {
         let (parameters, body) = (request.params.to_query(), request.body.clone());
         let sent = Arc::new(JobRequest { method, path, parameters, body });
         let job = J::parse(context, &mut request)?;
+        if J::CHANGES_INDEXES {
+            request.gateway.known_replication().check_takes_writes()?;
+        }
         let key = request.key_of_whole()?;
         let must_be_recorded = !(waits && J::MAY_BE_UNRECORDED);
 

@@ -16,9 +16,12 @@ const NODE: &str = "epochal";
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 
-/// The one kind that cannot be cancelled, since its repository's definition says whether it runs.
+/// A kind that cannot be cancelled, since its repository's definition says whether it runs.
 pub const CONTINUOUS_BACKUP: &str = "cluster:admin/snapshot/continuous";
+/// Likewise, since only a promotion ends it.
+pub const FOLLOWER: &str = "cluster:admin/replication/follow";
 
+/// What `_tasks` calls a job.
 pub fn name_of(id: JobId) -> String {
     format!("{NODE}:{}", id.0)
 }
@@ -120,7 +123,7 @@ pub async fn cancel(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
 }
 
 fn is_cancellable(job: &JobInfo) -> bool {
-    job.kind != CONTINUOUS_BACKUP
+    ![CONTINUOUS_BACKUP, FOLLOWER].contains(&job.kind.as_str())
 }
 
 /// The job's kind must begin with `kind`.

@@ -28,9 +28,9 @@ pub struct Bucket {
     failures_in_1000: Arc<AtomicU32>,
     delay: Arc<Mutex<Duration>>,
     max_objects: Arc<Mutex<Option<usize>>>,
-    /// The node that calls it through this clone, and one whose calls all fail.
+    /// The node that calls it through this clone, and those whose calls all fail.
     caller: Option<usize>,
-    cut_off: Arc<Mutex<Option<usize>>>,
+    cut_off: Arc<Mutex<std::ops::Range<usize>>>,
 }
 
 impl Bucket {
@@ -47,7 +47,11 @@ impl Bucket {
     }
 
     pub fn cut_off(&self, node: usize) {
-        *self.cut_off.lock() = Some(node);
+        self.cut_off_all(node..node + 1);
+    }
+
+    pub fn cut_off_all(&self, nodes: std::ops::Range<usize>) {
+        *self.cut_off.lock() = nodes;
     }
 
     /// Has so many of each thousand requests lost, and as many of the replies.
@@ -126,7 +130,7 @@ impl Bucket {
         let longest = if self.dice.lock().u32(..100) == 0 { 2000 } else { 20 };
         let time = Duration::from_millis(self.dice.lock().u64(..longest)) + *self.delay.lock();
         tokio::time::sleep(time).await;
-        let is_cut_off = self.caller.is_some() && self.caller == *self.cut_off.lock();
+        let is_cut_off = self.caller.is_some_and(|caller| self.cut_off.lock().contains(&caller));
         match self.dice.lock().u32(..1000) < self.failures_in_1000.load(Relaxed) || is_cut_off {
             true => Err(Error::Generic { store: Bucket::NAME, source: "the connection was lost".into() }),
             false => Ok(()),

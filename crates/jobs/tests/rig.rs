@@ -123,10 +123,23 @@ impl Rig<'_> {
 
     /// Plays a story on a second cluster, which has the same bucket.
     pub async fn with_neighbour(&self, story: impl AsyncFnOnce(&Rig)) {
-        let (seed, first_caller) = (self.dice.borrow_mut().u64(..), self.cluster.shape.nodes().end);
+        self.beside(0, story).await;
+    }
+
+    /// The same on one whose epochs are high enough to follow this one. Its clients have other keys.
+    pub async fn with_successor(&self, story: impl AsyncFnOnce(&Rig)) {
+        let story = async |rig: &Rig| {
+            rig.keys_made.set(1_000_000 * rig.first_caller as u64);
+            story(rig).await
+        };
+        self.beside(1_000_000_000_000, story).await;
+    }
+
+    async fn beside(&self, epochs_ahead: u64, story: impl AsyncFnOnce(&Rig)) {
+        let (seed, first_caller) = (self.dice.borrow_mut().u64(..), self.first_caller + self.cluster.shape.nodes().end);
         let play =
             async |cluster: &Cluster| Rig::new(cluster, self.bucket.clone(), seed, first_caller).play(story).await;
-        self.cluster.with_neighbour(play).await;
+        self.cluster.with_neighbour(epochs_ahead, play).await;
     }
 
     pub fn below(&self, end: usize) -> usize {

@@ -32,12 +32,17 @@ pub struct DocumentChange {
     pub old_source: Option<Bytes>,
     /// If a live reindex has made it, the seq that clients know it by.
     pub original_seq: Since<9, Option<Seq>>,
+    /// Likewise, its `_epoch`.
+    pub original_epoch: Since<10, Option<Epoch>>,
 }
 
 /// The version that it has made.
 impl From<DocumentChange> for crate::Document {
-    fn from(DocumentChange { id, epoch, seq, version, routing, source, .. }: DocumentChange) -> Self {
-        Self { id, version, seq, epoch, routing, source, original_epoch: Since(None), cost: Since(0) }
+    fn from(change: DocumentChange) -> Self {
+        let DocumentChange { id, epoch, seq, version, routing, source, original_seq, original_epoch, .. } = change;
+        // Clients know it by both, or by neither.
+        let seq = original_epoch.0.and(original_seq.0).unwrap_or(seq);
+        Self { id, version, seq, epoch, routing, source, original_epoch: Since(original_epoch.0), cost: Since(0) }
     }
 }
 

@@ -75,6 +75,8 @@ pub enum ErrorKind {
     IndexClosed,
     /// The index requires a routing.
     RoutingMissing,
+    /// The request's idempotency key has come from the cluster that this one has followed. From cluster version 10.
+    AlreadyApplied,
 }
 
 impl ErrorKind {

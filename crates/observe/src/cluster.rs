@@ -61,6 +61,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "sets_sharing_a_zone": status.sets_sharing_a_zone,
         "obstacles": status.obstacles,
         "write_block": status.write_block,
+        "replication": describe_replication(&request),
         "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
@@ -124,6 +125,21 @@ fn write_shard(out: &mut Vec<u8>, ShardStatus { index, shard, postings_written, 
 
 fn describe_split(SplitStatus { index, field, term, pieces, emptying, is_reissuing }: &SplitStatus) -> Json {
     json!({"index": index, "field": field, "term": term, "pieces": pieces, "emptying": emptying, "reissuing": is_reissuing})
+}
+
+/// Null, unless this cluster is a follower or is fenced.
+fn describe_replication(request: &Request<'_>) -> Json {
+    let replication = request.gateway.known_replication();
+    match (replication.fenced, replication.follower()) {
+        (Some(epoch), _) => json!({"role": "fenced", "epoch": epoch}),
+        (None, Some(following)) => json!({
+            "role": "follower",
+            "repository": following.repository,
+            "epoch": following.points.last().map(|point| point.source_epoch),
+            "lag_ms": following.lag(request.deadline.now).as_millis() as u64,
+        }),
+        (None, None) => Json::Null,
+    }
 }
 
 fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus) -> Json {

@@ -31,6 +31,11 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, more: &dyn MoreEndp
     gauges.counters("snapshot_failures_total", help, [])([], more.snapshot_failures() as f64);
     let help = "The age of what the continuous backup that lags the most can restore, or 0 if there is none.";
     gauges.one("continuous_backup_lag_seconds", help, more.continuous_backup_lag().as_secs_f64());
+    let (replication, now) = (request.gateway.known_replication(), request.deadline.now);
+    let help = "The age of what a follower's answers show, by its source's clocks and this gateway's. It is 0 on other clusters.";
+    gauges.one("follower_lag_seconds", help, replication.follower().map_or(0.0, |it| it.lag(now).as_secs_f64()));
+    let help = "1 if a follower has taken this cluster's place, so that it takes no writes.";
+    gauges.one("fenced", help, f64::from(replication.fenced.is_some()));
     if scope == Scope::Cluster {
         let (status, usage) =
             request.deadline.hear_nodes(join(request.gateway.shared_status(), request.gateway.shared_usage())).await?;

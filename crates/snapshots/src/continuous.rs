@@ -2,10 +2,11 @@
 //!
 //! It also starts a snapshot at each interval, for the log to go on from, and a `_cleanup`, which applies the retention.
 //! Only its repository's definition ends it. If its stream cannot go on, as when the cluster has dropped changes that it
-//! was unable to save, it begins a new one, with a new snapshot.
+//! was unable to save, it begins a new one, with a new snapshot. It fences its cluster once a [follower](crate::follow) asks for that.
 
 use crate::coverage::Coverage;
 use crate::endpoints::{call, running_tasks, segment};
+use crate::follow::source::until_succeeded;
 use crate::format::*;
 use crate::inventory::until_hollow;
 use crate::repository::{Repository, names_in};
@@ -15,7 +16,7 @@ use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{Followed, JobEffect, JobInfo, Work};
+use epochal_gateway::{Followed, JobEffect, JobInfo, ReplicationEffect, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::Epoch;
 use epochal_platform::Task;
@@ -82,12 +83,16 @@ pub struct Progress {
     /// All that was acknowledged by then can be restored.
     #[serde(default)]
     covered_until: Time,
+    /// Where the stream ended when the awaited snapshot was started. See [`Beacon`].
+    #[serde(default)]
+    beacon_after: Option<Epoch>,
 }
 
 impl Job for Continuous {
     const KIND: &'static str = epochal_jobs::CONTINUOUS_BACKUP;
     /// It must keep up with whatever is acknowledged.
     const GIVES_WAY_TO: Option<Work> = None;
+    const CHANGES_INDEXES: bool = false;
 
     type Context = Snapshots;
     type Cursor = Progress;
@@ -152,7 +157,19 @@ impl Job for Continuous {
         };
         let Progress { epoch, time, last, .. } = *progress;
         let end = End { epoch, time, definitions: progress.definitions.clone(), last };
-        match segments::save(step, &store, &stream, end, self.reader).await? {
+        let save = segments::save(step, (&store, &stream), end, self.reader, progress.beacon_after == Some(epoch));
+        let saved = tokio::select! {
+            biased;
+            () = until_succeeded(step, &store) => None,
+            saved = save => Some(saved?),
+        };
+        let Some(saved) = saved else {
+            tracing::warn!("a follower of [{}] takes this cluster's place, so it takes no more writes", store.name);
+            step.ask_for(JobEffect::Replicate(ReplicationEffect::Fence));
+            (self.store, self.next_turn) = (Some(store), Instant::now());
+            return Ok(None);
+        };
+        match saved {
             Outcome::EndsAt(End { epoch, time, definitions, last }) => {
                 let covered_until = if progress.base.is_some() { last.looked } else { progress.covered_until };
                 *progress = Progress { epoch, time, definitions, last, covered_until, ..progress.clone() };
@@ -232,6 +249,24 @@ impl Progress {
         let stream = Some(stream_name(step.gateway().cluster().ok_or_else(Failure::panic)?, epoch));
         *self = Progress { stream, epoch, time: self.time, covered_until: self.covered_until, ..Progress::default() };
         Ok(())
+    }
+
+    /// Tells followers of a snapshot. It gives false if a run that was held up has saved its segment without the keys.
+    async fn light_beacon(
+        &self,
+        store: &Store,
+        Head { name, uuid, cluster, epoch, has_originals, .. }: &Head,
+    ) -> Result<bool> {
+        let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| *has_originals) else {
+            return Ok(true);
+        };
+        let beacon = Beacon { snapshot: name.clone(), uuid: uuid.clone(), epoch: *epoch, stream, after };
+        match store.sound_segment(&beacon.stream, after).await? {
+            Some(first) if beacon.may_begin_with(&first) => {
+                store.replace_root(&beacon_path(*cluster), &beacon).await.map(|()| true)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Has a snapshot taken soon, unless the stream has one to go on from.
@@ -341,6 +376,12 @@ impl Continuous {
             if manifest.as_ref().is_some_and(|it| it.head.epoch > progress.epoch) {
                 return Ok(());
             }
+            let interval = match &manifest {
+                Some(Manifest { head, .. }) if !progress.light_beacon(store, head).await? => {
+                    interval.min(BETWEEN_TRIES)
+                }
+                _ => interval,
+            };
             progress.awaited = None;
             let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
             progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.min(now).saturating_add(interval);
@@ -353,7 +394,7 @@ impl Continuous {
             let name = format!("{AUTOMATIC}{}", now);
             progress.next_snapshot = now + BETWEEN_TRIES;
             call(step.request(), &self.snapshots, "PUT", &format!("{path}/{name}"), &json!({})).await?;
-            progress.awaited = Some(name);
+            (progress.awaited, progress.beacon_after) = (Some(name), Some(progress.epoch));
         }
         Ok(())
     }

@@ -16,11 +16,12 @@ use epochal_api::names::Selection;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::count_documents;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_gateway::{Pin, PinUse, ReadOptions, Reader, Work};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{Document, Epoch, ErrorKind, Index, IndexId, PartitionId, Seq};
+use epochal_model::{Document, Epoch, ErrorKind, IndexId, PartitionId, Seq};
 use epochal_platform::in_proportion_to;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,7 @@ struct Moved {
 impl Job for Create {
     const KIND: &'static str = "cluster:admin/snapshot/create";
     const GIVES_WAY_TO: Option<Work> = Some(Work::Read);
+    const CHANGES_INDEXES: bool = false;
 
     type Context = Arc<Settings>;
     type Cursor = Progress;
@@ -173,6 +175,7 @@ impl Job for Create {
             streams: Some(streams),
             log_time: Some(present.log_time),
             order: None,
+            has_originals: gateway.known_cluster_version() >= ClusterVersion::V10,
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;
@@ -448,6 +451,7 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
     let mut list =
         List { previous: progress.last_list.clone(), index: id, partition, spans: vec![], mappings: Mappings::new() };
     let (folder, pin, shared) = (objects_folder(&progress.uuid), progress.pin, &*step);
+    let has_originals = begun.head.has_originals;
 
     let (mut from, mut pages, mut saving) = (progress.from, 0, FuturesOrdered::new());
     let (mut compared, mut added, mut balance) = (progress.compared, 0, Balance::default());
@@ -493,7 +497,10 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
                     }
                     None => Balance::default(),
                 };
-                Result::Ok((save_page(&store, &folder, &index, documents, from, old).await?, balance))
+                let (text, mappings) = render(&index, &documents)?;
+                let text = if has_originals { with_originals(&text, &documents) } else { text };
+                let (span, added) = save_page(&store, &folder, (text, documents.len()), from, old).await?;
+                Result::Ok(((span, mappings, added), balance))
             };
             let (tell, told) = tokio::sync::oneshot::channel();
             let task = shared.gateway().host().spawn(async move { drop(tell.send(save.await)) });
@@ -571,21 +578,19 @@ async fn download(store: &Store, pieces: Vec<Piece>) -> Result<Vec<(Piece, Bytes
 async fn save_page(
     store: &Store,
     folder: &str,
-    index: &Index,
-    documents: Vec<Document>,
+    (text, count): (Vec<u8>, usize),
     below: Seq,
     candidates: Vec<(Piece, Bytes)>,
-) -> Result<(Span, Mappings, u64)> {
-    let (text, mappings) = render(index, &documents)?;
+) -> Result<(Span, u64)> {
     let (mut pieces, rest) = in_proportion_to(text.len(), || share(&text, candidates));
     let mut added = 0;
     if !rest.is_empty() {
-        let documents = (documents.len() as u64) - pieces.iter().map(|piece| piece.documents).sum::<u64>();
+        let documents = count as u64 - pieces.iter().map(|piece| piece.documents).sum::<u64>();
         let (object, bytes) = store.put_text(folder, rest).await?;
         pieces.push(Piece { object, bytes, documents, gaps: Vec::new() });
         added = bytes;
     }
-    Ok((Span { below, text_bytes: text.len(), pieces }, mappings, added))
+    Ok((Span { below, text_bytes: text.len(), pieces }, added))
 }
 
 /// The old objects of which at least half is still in a text, and the lines that those lack.

@@ -41,6 +41,7 @@ pub struct Doomed {
 
 impl Job for Delete {
     const KIND: &'static str = "cluster:admin/snapshot/delete";
+    const CHANGES_INDEXES: bool = false;
 
     type Context = Arc<Settings>;
     type Cursor = Doomed;

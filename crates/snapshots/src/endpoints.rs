@@ -5,6 +5,7 @@ use crate::continuous::{self, Continuous};
 use crate::coverage::{Coverage, Range};
 use crate::create::{self, Create};
 use crate::delete::Delete;
+use crate::follow::Follow;
 use crate::format::{Manifest, manifest_path};
 use crate::inventory::find_hollow;
 use crate::repository::{self, Repository, TIMEOUTS};
@@ -56,6 +57,9 @@ impl MoreEndpoints for Snapshots {
     }
 
     fn route<'a>(&'a self, route: Route<'a>, request: Request<'a>) -> Option<BoxFuture<'a, Result<Reply>>> {
+        if let (method, None, ["_plugins", "_replication", path @ ..]) = route {
+            return self.route_replication(method, path, request);
+        }
         let (method, None, path @ (["_snapshot", ..] | ["_cat", "snapshots", ..])) = route else {
             return self.jobs.route(route, request);
         };
@@ -91,6 +95,7 @@ impl Snapshots {
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
         jobs.add_kind::<Restore>(context.clone());
+        jobs.add_kind::<Follow>(context.clone());
         jobs.add_kind::<Delete>(context);
         jobs.add_kind::<Continuous>(Arc::new(snapshots.clone()));
         jobs.gateway().host().spawn(snapshots.clone().supervise()).detach();
@@ -114,6 +119,9 @@ impl Snapshots {
         body.read("verify", epochal_dsl::json::flag)?;
         let mut repository = Repository::parse(name, body)?;
         let (Request { gateway, deadline, .. }, key) = (&request, request.key_of_whole()?);
+        if repository.is_continuous && gateway.replication(deadline.left()).await?.follower().is_some() {
+            return Err(Failure::illegal("a follower can have no [continuous] backup until it is promoted"));
+        }
         let old = Repository::all(gateway, deadline.left()).await?;
         let old = old.into_iter().find(|it| it.name == name && it.place == repository.place);
         repository.identity = match self.check(&request, &repository, old.as_ref()).await {

@@ -12,6 +12,10 @@
 //! | `log/STREAM/EPOCH` | The [`Segment`] of a continuous backup that follows this epoch. It too is written last |
 //! | `changes/STREAM/EPOCH/SHA256` | Its changes, and its [`Replaced`] definitions |
 //! | `changes/STREAM/definitions/SHA256` | [`Definitions`] that segments share |
+//! | `followers/STREAM/EPOCH/SHA256` | A segment's idempotency keys. No restore needs these, or the next |
+//! | `followers/STREAM/definitions/SHA256` | The blueprints that segments share. See [`ForFollowers`] |
+//! | `sources/CLUSTER` | The [`Beacon`] at which a follower of that cluster begins |
+//! | `successors/CLUSTER` | The [`Successor`] of that cluster, which is fenced once it sees this |
 //!
 //! An *object* is Zstandard, and is named by the hash of its bytes. The other files are *roots*: JSON in an envelope with the
 //! format's number and a hash. Documents are lines of JSON, as in the files of `epochal backup`.
@@ -21,6 +25,7 @@
 
 use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templates};
 use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::render::emit;
 use epochal_gateway::{Pin, Reader};
 use epochal_model::{Document, Epoch, Index, IndexId, LogTime, PartitionId, Seq};
 use serde::{Deserialize, Serialize};
@@ -29,7 +34,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub const FORMAT: u32 = 1;
-pub const FOLDERS: [&str; 5] = ["snapshots", "anchors", "objects", "log", "changes"];
+pub const FOLDERS: [&str; 8] = ["snapshots", "anchors", "objects", "log", "changes", FOLLOWERS, SOURCES, SUCCESSORS];
+pub const FOLLOWERS: &str = "followers";
+pub const SOURCES: &str = "sources";
+pub const SUCCESSORS: &str = "successors";
 /// How the names of the snapshots that a continuous backup takes begin.
 pub const AUTOMATIC: &str = "continuous-";
 pub const UUID_DIGITS: usize = 32;
@@ -71,6 +79,9 @@ pub struct Head {
     /// See [`Head::order`].
     #[serde(default)]
     pub order: Option<Time>,
+    /// Whether its documents have their `_seq_no` and their `_epoch`, as they do from cluster version 10 on.
+    #[serde(default)]
+    pub has_originals: bool,
 }
 
 impl Head {
@@ -225,13 +236,65 @@ pub struct Segment {
     /// By how much the clock has been [set](crate::timeline) since the segment before.
     #[serde(default)]
     pub step: Option<Time>,
+    /// From cluster version 10 on. Its changes then have their `_seq_no`s.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub for_followers: Option<ForFollowers>,
+}
+
+/// What a follower needs of a segment, beyond what a restore does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ForFollowers {
+    /// The [`Blueprint`](epochal_gateway::Blueprint) of its last epoch, as nodes encode it, and the hash of that encoding.
+    pub blueprint: Object,
+    pub hash: String,
+    /// Records of the idempotency keys that were claimed in its epochs.
+    pub keys: Vec<Object>,
+    /// Those of all that were in use at its end, if a [`Beacon`] may name it.
+    pub all_keys: Option<Vec<Object>>,
+    /// For each index, a seq above those of all of its versions.
+    pub seqs: BTreeMap<IndexId, Seq>,
+    /// Whether its cluster was fenced by then, so that no later segment has a change.
+    pub is_last: bool,
+}
+
+impl ForFollowers {
+    pub fn objects(&self) -> Vec<Object> {
+        self.keys.iter().chain(self.all_keys.iter().flatten()).chain([&self.blueprint]).cloned().collect()
+    }
+}
+
+/// Names a source's newest snapshot, and the segment that has its epoch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Beacon {
+    pub snapshot: String,
+    pub uuid: String,
+    pub epoch: Epoch,
+    pub stream: String,
+    pub after: Epoch,
+}
+
+impl Beacon {
+    pub fn may_begin_with(&self, first: &Segment) -> bool {
+        first.epoch >= self.epoch && first.for_followers.as_ref().is_some_and(|it| it.all_keys.is_some())
+    }
+}
+
+/// The follower that takes a source's place. Only the first can write this.
+#[derive(Serialize, Deserialize)]
+pub struct Successor {
+    pub cluster: u64,
 }
 
 impl Segment {
-    /// All that it names.
+    /// All that it names for a restore.
     pub fn objects(&self) -> Vec<Object> {
         let replaced = self.interior.iter().flat_map(|it| &it.replaced);
         self.changes.iter().map(|it| &it.object).chain(replaced).chain([&self.definitions]).cloned().collect()
+    }
+
+    /// For one that a follower has taken.
+    pub fn followed(&self) -> &ForFollowers {
+        self.for_followers.as_ref().expect("a follower takes no other")
     }
 }
 
@@ -272,7 +335,8 @@ pub enum Former {
     Script(String, Option<Arc<str>>),
 }
 
-/// Lines like those of documents, which begin with their `_epoch`. A deletion's `_source` is `null`.
+/// Lines like those of documents, which begin with their `_epoch`. A deletion's `_source` is `null`. The copy that a live
+/// reindex has made has an `_original_epoch` too.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Changes {
     pub index: IndexId,
@@ -357,6 +421,24 @@ pub fn render(index: &Index, documents: &[Document]) -> Result<(Vec<u8>, Mapping
     Ok((text, mappings))
 }
 
+/// Adds to each document's line what clients know its version by.
+pub fn with_originals(text: &[u8], documents: &[Document]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(text.len() + 48 * documents.len());
+    for (document, line) in documents.iter().zip(lines(text)) {
+        out.extend_from_slice(&line[..line.len() - "}\n".len()]);
+        emit!(&mut out, r#","_seq_no":"#, document.seq, r#","_epoch":"#, document.shown_epoch().0, "}\n");
+    }
+    out
+}
+
+pub fn beacon_path(cluster: u64) -> String {
+    format!("{SOURCES}/{cluster:016x}")
+}
+
+pub fn successor_path(cluster: u64) -> String {
+    format!("{SUCCESSORS}/{cluster:016x}")
+}
+
 pub fn manifest_path(name: &str) -> String {
     format!("snapshots/{name}.json")
 }
@@ -422,7 +504,12 @@ pub fn are_alike(one: &Object, other: &Object) -> bool {
 }
 
 pub fn changes_folder(stream: &str, after: Epoch) -> String {
-    format!("changes/{stream}/{:020}", after.0)
+    folder_of_segment("changes", stream, after)
+}
+
+/// Below `changes` or [`FOLLOWERS`].
+pub fn folder_of_segment(top: &str, stream: &str, after: Epoch) -> String {
+    format!("{top}/{stream}/{:020}", after.0)
 }
 
 pub fn segment_path(stream: &str, after: Epoch) -> String {

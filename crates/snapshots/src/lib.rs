@@ -1,7 +1,7 @@
 //! Snapshots and continuous backups, in a folder or in S3-compatible storage, through OpenSearch's `_snapshot` API.
 //!
 //! `format` says what a repository holds, `settings` where one may lie, and `store` reads and writes it. The jobs are
-//! `create`, `restore`, `delete` and `continuous`, and `endpoints` has the rest of the API. `roots` tells which snapshots
+//! `create`, `restore`, `delete`, `continuous` and `follow`, and `endpoints` has the rest of the API. `roots` tells which snapshots
 //! there are, `inventory` which of them are whole, and `coverage` which epochs the `segments` of a log can restore.
 //! `timeline` tells which of its times can be trusted.
 //!
@@ -16,9 +16,12 @@ mod coverage;
 mod create;
 mod delete;
 mod endpoints;
+mod follow;
 mod format;
 mod history;
 mod inventory;
+mod lanes;
+mod load;
 mod mappings;
 mod moved;
 mod renewed_keys;

@@ -84,9 +84,13 @@ pub async fn expire(step: &Step, store: &Store, repository: &Repository) -> Resu
         for &after in &afters[..count] {
             store.delete(&segment_path(&stream, after)).await?;
         }
-        let first_kept = afters.get(count).map(|&after| changes_folder(&stream, after));
-        let files = store.list(&format!("changes/{stream}")).await?.into_iter().map(|it| it.path);
-        store.delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect()).await?;
+        for top in ["changes", FOLLOWERS] {
+            let first_kept = afters.get(count).map(|&after| folder_of_segment(top, &stream, after));
+            let files = store.list(&format!("{top}/{stream}")).await?.into_iter().map(|it| it.path);
+            store
+                .delete_all(files.filter(|path| first_kept.as_ref().is_none_or(|first| path < first)).collect())
+                .await?;
+        }
     }
     Ok(())
 }

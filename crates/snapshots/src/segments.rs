@@ -1,17 +1,21 @@
 //! Saves the next [`Segment`] of a continuous backup's stream.
 
+use crate::follow::source::Standing;
 use crate::format::*;
 use crate::history::Replacements;
 use crate::store::{Store, fault, sha256};
 use crate::timeline::{Reading, TOLERANCE};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_dsl::render::emit;
 use epochal_gateway::{ChangePage, Reader, WantedChanges};
 use epochal_jobs::Step;
 use epochal_model::{
     Account, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, ErrorKind, Index, IndexId, LogTime,
 };
 use epochal_platform::in_proportion_to;
-use futures::future::try_join3;
+use futures::future::try_join4;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
@@ -20,6 +24,8 @@ use std::sync::Arc;
 /// While nothing changes, a segment says so this often, in milliseconds.
 const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
 const PAGE_BYTES: usize = 8 << 20;
+/// So many are rendered, packed and uploaded at once.
+const PAGES_AT_ONCE: usize = 8;
 const LOST_END: &str = "finds that its store has lost or damaged the end of its log";
 
 /// Where a stream ends.
@@ -71,6 +77,8 @@ struct Survey {
     /// See [`Interior::realiased`].
     realiased: BTreeSet<IndexId>,
     times: Option<Vec<(Epoch, LogTime)>>,
+    /// From cluster version 10 on.
+    standing: Option<Standing>,
 }
 
 impl Survey {
@@ -96,7 +104,12 @@ impl Survey {
         let unchanged = indexes.iter().map(|it| it.id).filter(|it| !logs.contains(it)).collect();
         logs.retain(|&index| !is_cut_short(index));
         let known = indexes.iter().chain(replacements.iter().flat_map(|it| it.deleted.values()));
+        let standing = (reader.cluster_version() >= ClusterVersion::V10).then(|| Standing {
+            blueprint: reader.blueprint(revisions.unwrap_or_default()),
+            fenced: reader.replication().fenced,
+        });
         Ok(Survey {
+            standing,
             epoch,
             definitions,
             changed: known.filter(|index| logs.remove(&index.id)).cloned().collect(),
@@ -111,15 +124,23 @@ impl Survey {
     }
 }
 
-/// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`].
-pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u64) -> Result<Outcome> {
+/// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`]. A segment that `is_for_a_beacon` is saved even if
+/// nothing has changed.
+pub async fn save(
+    step: &Step,
+    (store, stream): (&Store, &str),
+    end: End,
+    reader: u64,
+    is_for_a_beacon: bool,
+) -> Result<Outcome> {
     let (after, path, folder) = (end.epoch, segment_path(stream, end.epoch), changes_folder(stream, end.epoch));
     let previous = match end.last.after {
         Some(after) => store.sound_segment(stream, after).await?,
         None => None,
     };
     let with_previous = |segment: &Segment, previous: Option<Epoch>| {
-        segment.objects().into_iter().chain(previous.map(|after| segment_path(stream, after)))
+        let for_followers = segment.for_followers.as_ref().map(ForFollowers::objects).unwrap_or_default();
+        segment.objects().into_iter().chain(for_followers).chain(previous.map(|after| segment_path(stream, after)))
     };
     // It may have been on its way to the store while that was rolled back.
     let previous = match previous {
@@ -185,9 +206,20 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
         }
         replacements.save(store, &folder, &reserved, step.gateway().copies()).await
     };
-    let (changes, definitions, replaced) = try_join3(changes, definitions, replaced).await?;
+    let followed = previous.as_ref().and_then(|it| it.for_followers.as_ref());
+    let for_followers = async {
+        let Some(standing) = &survey.standing else { return Ok(None) };
+        standing.save((step, store, stream), (after, epoch), followed, is_for_a_beacon).await.map(Some)
+    };
+    let (changes, definitions, replaced, for_followers) =
+        try_join4(changes, definitions, replaced, for_followers).await?;
     let is_quiet = is_calm && changes.is_empty();
-    if is_quiet && set_by.is_none() && time < end.time + BETWEEN_EMPTY_SEGMENTS {
+    let has_news = for_followers.as_ref().is_some_and(|new| {
+        is_for_a_beacon
+            || !new.keys.is_empty()
+            || followed.is_some_and(|old| (&old.hash, old.is_last) != (&new.hash, new.is_last))
+    });
+    if is_quiet && !has_news && set_by.is_none() && time < end.time + BETWEEN_EMPTY_SEGMENTS {
         return Ok(Outcome::EndsAt(End { last, ..end }));
     }
     let are_unchanged = known.is_some() || previous.as_ref().is_some_and(|it| it.definitions == definitions);
@@ -219,8 +251,17 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
         realiased: survey.realiased,
         tally,
     });
-    let segment =
-        Segment { after, epoch, time, definitions, changes, interior, log_time: Some(present.log_time), step: set_by };
+    let segment = Segment {
+        after,
+        epoch,
+        time,
+        definitions,
+        changes,
+        interior,
+        log_time: Some(present.log_time),
+        step: set_by,
+        for_followers,
+    };
     if !store.has_all(with_previous(&segment, end.last.after)).await? {
         return Err(fault(&store.name, "has lost files that were just written"));
     } else if store.create_root(&path, &segment).await? {
@@ -237,17 +278,33 @@ pub async fn save(step: &Step, store: &Store, stream: &str, end: End, reader: u6
 }
 
 async fn save_changes(step: &Step, store: &Store, folder: &str, survey: &Survey, after: Epoch) -> Result<Vec<Changes>> {
-    let mut changes = Vec::new();
-    for index in &survey.changed {
-        let mut pages = Pages::new(step, index.id, after, survey.epoch);
-        while let Some((page, account)) = pages.next().await? {
-            let (digest, text) = in_proportion_to(account.charged(), || (digest(&page), render_changes(index, page)));
-            let (text, mappings) = text?;
-            let object = store.put_text(folder, text).await?.0;
-            changes.push(Changes { index: index.id, object, mappings, digest: Some(digest) });
-        }
-    }
-    Ok(changes)
+    let (through, has_originals) = (survey.epoch, survey.standing.is_some());
+    let pages_of = |index: Arc<Index>| {
+        let pages = Pages::new(step, index.id, after, through);
+        let pages =
+            stream::try_unfold(pages, |mut pages| async move { Result::Ok(pages.next().await?.map(|it| (it, pages))) });
+        pages
+            .map_ok(move |(page, account)| {
+                save_page(step, (store, folder), index.clone(), (page, account), has_originals)
+            })
+            .boxed()
+    };
+    let pages = Vec::from_iter(survey.changed.iter().cloned().map(pages_of));
+    stream::iter(pages).flatten().try_buffered(PAGES_AT_ONCE).try_collect().await
+}
+
+async fn save_page(
+    step: &Step,
+    (store, folder): (&Store, &str),
+    index: Arc<Index>,
+    (page, _charged): (Vec<DocumentChange>, Account),
+    has_originals: bool,
+) -> Result<Changes> {
+    let id = index.id;
+    let render = move || (digest(&page), render_changes(&index, page, has_originals));
+    let (digest, text) = step.gateway().host().blocking(render).await;
+    let (text, mappings) = text?;
+    Ok(Changes { index: id, object: store.put_text(folder, text).await?.0, mappings, digest: Some(digest) })
 }
 
 impl End {
@@ -324,14 +381,20 @@ impl Pages<'_> {
     }
 }
 
-fn render_changes(index: &Index, changes: Vec<DocumentChange>) -> Result<(Vec<u8>, Mappings)> {
+fn render_changes(index: &Index, changes: Vec<DocumentChange>, has_originals: bool) -> Result<(Vec<u8>, Mappings)> {
     let documents = Vec::from_iter(changes.into_iter().map(Document::from));
     let (plain, mappings) = render(index, &documents)?;
-    let mut text = Vec::with_capacity(plain.len() + 24 * documents.len());
+    let mut text = Vec::with_capacity(plain.len() + 48 * documents.len());
     for (document, line) in documents.iter().zip(lines(&plain)) {
-        text.extend(format!(r#"{{"_epoch":{},"#, document.epoch).bytes());
-        text.extend(&line[1..line.len() - "}\n".len()]);
-        text.extend(if document.source.is_some() { "}\n" } else { "null}\n" }.bytes());
+        emit!(&mut text, r#"{"_epoch":"#, document.epoch.0, ",");
+        if has_originals {
+            emit!(&mut text, r#""_seq_no":"#, document.seq, ",");
+        }
+        if let Some(epoch) = document.original_epoch.0 {
+            emit!(&mut text, r#""_original_epoch":"#, epoch.0, ",");
+        }
+        text.extend_from_slice(&line[1..line.len() - "}\n".len()]);
+        emit!(&mut text, if document.source.is_some() { "}\n" } else { "null}\n" });
     }
     Ok((text, mappings))
 }

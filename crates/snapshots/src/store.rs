@@ -290,6 +290,11 @@ impl Store {
         self.get(path).await?.map(|bytes| self.unseal(path, &bytes)).transpose()
     }
 
+    /// The same in one call, for a file that is awaited. One that is not found may only be out of sight.
+    pub async fn peek<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        self.download(path).await?.map(|bytes| self.unseal(path, &bytes)).transpose()
+    }
+
     fn unseal<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
         let envelope: Envelope = epochal_json::from_slice(bytes).map_err(|error| self.damaged(path, error))?;
         if envelope.format != FORMAT {

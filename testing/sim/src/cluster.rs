@@ -139,9 +139,10 @@ impl Cluster {
     }
 
     /// Founds another cluster of this shape on machines of its own, and plays a script on it. Nothing checks its history, and
-    /// neither cluster's links may be cut meanwhile.
-    pub async fn with_neighbour(&self, script: impl AsyncFnOnce(&Cluster)) {
+    /// any change of one cluster's faults heals the links that are cut in the other.
+    pub async fn with_neighbour(&self, epochs_ahead: u64, script: impl AsyncFnOnce(&Cluster)) {
         let mut shape = self.shape.clone();
+        shape.origin.0 += epochs_ahead;
         for member in &mut shape.members {
             member.name.insert_str(0, NEIGHBOURS);
             member.address.insert_str(0, NEIGHBOURS);

@@ -30,6 +30,8 @@ pub struct Shape {
     pub(crate) relocates: bool,
     /// Whether a node is replaced while it still runs, and wall clocks go wrong.
     pub(crate) replaces: bool,
+    /// The epoch after which it begins.
+    pub(crate) origin: Epoch,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -70,6 +72,7 @@ impl Shape {
             is_copied: false,
             relocates: false,
             replaces: false,
+            origin: Epoch(0),
         }
     }
 
@@ -219,7 +222,7 @@ impl Shape {
         let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
         let partitions = partitions.filter(|_| self.partitions != Count::Chosen);
         let groups = groups.filter(|_| self.groups != Count::Chosen);
-        Size { nodes: self.members.len() - self.spares.len(), partitions, groups, origin: Epoch(0) }
+        Size { nodes: self.members.len() - self.spares.len(), partitions, groups, origin: self.origin }
     }
 
     /// Ids with the same number here are in one partition, at every epoch.

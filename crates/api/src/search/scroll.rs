@@ -140,13 +140,14 @@ impl Scroll {
         request: &Request<'_>,
         account: &Account,
         body: &SearchBody,
-        keep_alive: Duration,
+        (keep_alive, min_epoch): (Duration, Option<Epoch>),
     ) -> Result<Option<Begun>> {
         let now = request.deadline.now;
         let at = |pin| Scroll { pit: PinUse { pin, keep_alive: None }, now, cursor: Cursor::default() };
         let mut is_again = false;
         loop {
-            let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
+            // A pin's epoch is at least that of any read before it.
+            let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
             let choose = |reader| async move { own_fault(what_to_pin(&reader, body)) };
             let Some(ToPin { name, others, unmarked }) = request.read(options, choose).await?.value? else {
                 return Ok(None);
@@ -344,8 +345,9 @@ pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &s
     }
     let (mut body, typed_keys) = parse_search(&mut request, index)?;
     body.selection = selection;
-    pins::wait_for(&request, min_epoch).await?;
-    let Some(Begun { scroll, page, .. }) = Scroll::begin(&request, request.account, &body, keep_alive).await? else {
+    let Some(Begun { scroll, page, .. }) =
+        Scroll::begin(&request, request.account, &body, (keep_alive, min_epoch)).await?
+    else {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let body = &body;
         let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };

@@ -57,6 +57,7 @@ impl Abridger {
             first_epochs: catalog.first_epochs.clone(),
             change_logs: catalog.change_logs.clone(),
             conversions: catalog.conversions.clone(),
+            replication: catalog.replication.clone(),
             keys: Default::default(),
             ..**catalog
         };

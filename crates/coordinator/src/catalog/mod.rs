@@ -77,6 +77,8 @@ pub struct Catalog {
     pub(crate) switches: Since<9, Vec<Switched>>,
     /// Those indexes from older releases whose scrolls are sliced by the id by now, as those of later ones are.
     pub(crate) sliced_by_id: Since<9, Arc<std::collections::BTreeSet<IndexId>>>,
+    /// Whether it is a follower, or is fenced.
+    pub replication: Since<10, Arc<crate::Replication>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +101,11 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    pub fn new(index: Arc<Index>, created: Epoch) -> Entry {
+        let (former_places, former_rules, fills, other_rules, remapped) = Default::default();
+        Entry { index, created, deleted: None, rules: 0, former_places, former_rules, fills, other_rules, remapped }
+    }
+
     pub fn exists_at(&self, epoch: Epoch) -> bool {
         self.created <= epoch && self.deleted.is_none_or(|deleted| epoch < deleted)
     }
@@ -149,9 +156,16 @@ pub struct PinInfo {
     pub is_of_scroll: Since<8, bool>,
     /// The application whose share it counts against. The default one has no limit but that of all.
     pub holder: Since<9, Option<epochal_model::Application>>,
+    /// The source's epoch, if it keeps a follower's [sync point](crate::SyncPoint).
+    pub source_epoch: Since<10, Option<Epoch>>,
 }
 
 impl PinInfo {
+    /// The epoch that clients are told.
+    pub fn shown_epoch(&self) -> Epoch {
+        self.source_epoch.0.unwrap_or(self.pin.epoch)
+    }
+
     /// Whether clients may list it and close it, and it counts against their limits.
     pub fn is_clients(&self) -> bool {
         self.index.is_some() || self.is_of_scroll.0

@@ -493,7 +493,7 @@ impl Catalog {
         Ok(self.index_at(name, LATEST)?.id)
     }
 
-    fn delete_index(&mut self, id: IndexId, epoch: Epoch) {
+    pub(crate) fn delete_index(&mut self, id: IndexId, epoch: Epoch) {
         self.entries.iter_mut().filter(|entry| entry.index.id == id).for_each(|entry| entry.deleted = Some(epoch));
         self.unlink(epoch, &[id], 0..self.links.len(), |_, _| true);
     }

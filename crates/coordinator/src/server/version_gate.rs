@@ -21,6 +21,7 @@ pub(super) fn fit(proposal: Proposal, version: ClusterVersion) -> Proposal {
 fn first_version(intent: &Intent) -> ClusterVersion {
     use Intent::*;
     match intent {
+        ChangeReplication(_) | PinPresent(..) => ClusterVersion::V10,
         Write(_)
         | CreateIndex(..)
         | DeleteIndex(_)

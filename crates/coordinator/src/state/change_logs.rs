@@ -105,7 +105,7 @@ impl State {
             let before = BTreeSet::from_iter(self.catalog.mirrors());
             self.edit_catalog().change_logs.0 = new;
             for &(source, destination) in before.symmetric_difference(&self.catalog.mirrors().collect()) {
-                self.outdate_targets([source, destination]);
+                self.outdate_targets(&[source, destination]);
             }
         }
         old.values().for_each(|log| self.note_end_of_log(log.floor));

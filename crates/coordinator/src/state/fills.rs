@@ -155,7 +155,7 @@ impl State {
     }
 
     /// Changes the chosen ones among the fills that have not ended.
-    fn edit_fills(&mut self, is_chosen: impl Fn(IndexId, &Fill) -> bool, edit: impl Fn(&mut FillSpan)) {
+    pub(super) fn edit_fills(&mut self, is_chosen: impl Fn(IndexId, &Fill) -> bool, edit: impl Fn(&mut FillSpan)) {
         for Entry { index, fills, .. } in &mut self.edit_catalog().entries {
             let is_due = |span: &FillSpan| span.ended.is_none() && is_chosen(index.id, &span.fill);
             if fills.0.iter().any(is_due) {

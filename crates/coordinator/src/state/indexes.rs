@@ -17,7 +17,7 @@ impl State {
     pub(super) fn create_index(
         &mut self,
         name: String,
-        Sharding { shards, splits_hot_terms }: Sharding,
+        sharding: Sharding,
         mut schema: Schema,
         aliases: Vec<Alias>,
         limits: Limits,
@@ -37,35 +37,31 @@ impl State {
         schema.fields.iter_mut().for_each(Field::give_rules_of_new_field);
         self.check_room_to_grow(0, schema.weight(), limits)?;
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
-        let index = Arc::new(Index {
-            id: IndexId(self.last_index + 1),
-            name,
-            shards,
-            groups: self.groups_of_new_indexes(),
-            regrouping: None,
-            schema,
-            splits: Vec::new(),
-            common_words: Default::default(),
-            splits_hot_terms,
-            keeps_words_together: Since(self.roster.cluster_version >= ClusterVersion::V10),
-        });
         let mut catalog = Catalog::clone(&self.catalog);
-        let (former_places, former_rules) = (Vec::new(), Since::default());
-        catalog.entries.push(Entry {
-            index,
-            created: self.sealed,
-            deleted: None,
-            rules: 0,
-            former_places,
-            former_rules,
-            fills: Since::default(),
-            other_rules: Since::default(),
-            remapped: Since::default(),
-        });
+        let index = self.new_index(IndexId(self.last_index + 1), name, sharding, schema);
+        catalog.entries.push(Entry::new(index, self.sealed));
         catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
         Ok(Outcome::Done)
+    }
+
+    pub(super) fn new_index(&self, id: IndexId, name: String, sharding: Sharding, schema: Schema) -> Arc<Index> {
+        let (Sharding { shards, splits_hot_terms }, groups) = (sharding, self.groups_of_new_indexes());
+        let (regrouping, splits, common_words) = Default::default();
+        let keeps_words_together = Since(self.roster.cluster_version >= ClusterVersion::V10);
+        Arc::new(Index {
+            id,
+            name,
+            shards,
+            groups,
+            regrouping,
+            schema,
+            splits,
+            common_words,
+            splits_hot_terms,
+            keeps_words_together,
+        })
     }
 
     /// Carries out a request to change mappings, and notes which of them it has changed.
@@ -101,10 +97,15 @@ impl State {
             return Ok(Outcome::Done);
         }
         self.check_room_to_grow(old.schema.weight(), schema.weight(), limits)?;
-        let keeps_rules = FormerRules::are_needed(&old.schema, &schema);
-        if keeps_rules && limits == Limits::Enforced {
+        if limits == Limits::Enforced && FormerRules::are_needed(&old.schema, &schema) {
             self.catalog.check_room_for_former()?;
         }
+        self.replace_schema(&old, schema, draft);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn replace_schema(&mut self, old: &Index, schema: Schema, draft: &mut Draft) {
+        let (epoch, keeps_rules) = (self.sealed, FormerRules::are_needed(&old.schema, &schema));
         // What is under way must begin again for these too.
         let has_other_rules = schema.analyzers != old.schema.analyzers
             || schema.write_block() != old.schema.write_block()
@@ -115,7 +116,7 @@ impl State {
             || schema.templates != old.schema.templates
             || schema.options != old.schema.options
             || schema.copies_further_than(&old.schema);
-        let index = Arc::new(Index { schema, ..Index::clone(&old) });
+        let index = Arc::new(Index { schema, ..old.clone() });
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {
             if keeps_rules {
                 entry.keep_rules(&index.schema, epoch);
@@ -126,7 +127,6 @@ impl State {
         }
         // A version's epoch must tell which fields it was indexed with, so the epoch's earlier batches get them too.
         draft.indexes.entry(index.id).and_modify(|written| *written = index);
-        Ok(Outcome::Done)
     }
 
     fn check_room_to_grow(&self, before: usize, after: usize, limits: Limits) -> Result<(), Error> {
@@ -246,12 +246,16 @@ impl State {
         let mut catalog = Catalog::clone(&self.catalog);
         catalog.change_aliases(changes, self.sealed)?;
         self.replace_catalog(catalog);
+        self.close_pins_of_deleted_indexes();
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn close_pins_of_deleted_indexes(&mut self) {
         let catalog = self.catalog.clone();
         let is_gone = |id| !catalog.current().any(|index| index.id == id);
         for info in catalog.pins.iter().filter(|info| info.index.is_some_and(is_gone)) {
             self.close_pin(info.pin);
         }
-        Ok(Outcome::Done)
     }
 
     pub(super) fn drop_unreadable_aliases(&mut self, pinned: &BTreeSet<Epoch>) {
@@ -282,6 +286,7 @@ impl State {
         let unreadable = |entry: &&Entry| {
             entry.deleted.is_some_and(|deleted| deleted <= self.horizon)
                 && !self.pin_deadlines.keys().any(|pin| entry.exists_at(pin.epoch) && keeps(pin, entry.index.id))
+                && !self.catalog.synced_epochs().any(|epoch| entry.exists_at(epoch))
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {

@@ -242,7 +242,9 @@ impl State {
     }
 
     fn take_effect(&mut self, id: JobId, effect: JobEffect, draft: &mut Draft) -> Result<(), Error> {
+        self.check_effect(&effect)?;
         match effect {
+            JobEffect::Replicate(effect) => self.replicate((id, self.jobs.0.running[&id].info.started), effect, draft),
             JobEffect::Follow(followed) => {
                 // One that lags would write old versions over what clients have written since the other's switch.
                 let ends = |followed: &Followed| match *followed {

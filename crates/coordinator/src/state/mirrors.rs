@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 impl State {
     /// Has whatever was decided by an earlier catalog for these indexes begin again.
-    pub(super) fn outdate_targets(&mut self, indexes: [IndexId; 2]) {
+    pub(super) fn outdate_targets(&mut self, indexes: &[IndexId]) {
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| indexes.contains(&entry.index.id)) {
             // An entry is sent to gateways again only if its index is a new value.
             entry.index = Arc::new(Index::clone(&entry.index));
@@ -81,7 +81,7 @@ impl State {
     pub(super) fn hand_over(&mut self, source: IndexId, mirror: IndexId, draft: &mut Draft) -> Result<(), Error> {
         self.carry_new_fields(draft);
         // Writes that were refused for the mirror's sake must not follow the switch in its epoch.
-        self.outdate_targets([source, mirror]);
+        self.outdate_targets(&[source, mirror]);
         let settings = self.catalog.entry(source).into_iter().flat_map(|entry| &entry.index.schema.settings);
         let blocks = settings.filter(|(name, value)| Schema::WRITE_BLOCKS.contains(&name.as_str()) && *value == "true");
         let settings = BTreeMap::from_iter(blocks.map(|(name, value)| (name.clone(), Some(value.clone()))));

@@ -18,6 +18,7 @@ mod pins;
 mod receipts;
 mod regrouping;
 mod repartitioning;
+pub(crate) mod replication;
 mod repositories;
 mod revisions;
 mod scripts;
@@ -260,6 +261,7 @@ impl State {
         self.forget_expired();
         self.close_expired_pins(expiry.0);
         self.expire_fills();
+        self.drop_unreadable_points();
         if self.roster.may_release(self.horizon) {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
@@ -360,7 +362,12 @@ impl State {
         let limits = limits.0;
         let excess = needed_by.0.as_ref().and_then(|key| self.catalog.check_share(key, &intent).err());
         let intent = excess.map_or(intent, Intent::Refuse);
-        let outcome = match (intent, key.0.map(|key| *key)) {
+        let key = key.0.map(|key| *key);
+        let (intent, key) = match self.check_replication(&intent, key) {
+            Ok(()) => (intent, key),
+            Err(refusal) => (Intent::Refuse(refusal), None),
+        };
+        let outcome = match (intent, key) {
             (Intent::Write(batch), _) => match self.write(id, batch, needed_by.0.as_deref(), draft) {
                 Ok(outcome) => outcome,
                 Err(verdict) => return verdict,
@@ -424,12 +431,16 @@ impl State {
             }
             Intent::OpenPointInTime { index, keep_alive, token, now, others, holder } => {
                 let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), holder.0)?;
-                self.kept_by_pins.0.extend(others.0.map(|others| (Pin { epoch: self.sealed, token }, others)));
+                if let (Outcome::Opened(pin), Some(others)) = (&opened, others.0) {
+                    self.kept_by_pins.0.insert(*pin, others);
+                }
                 Ok(opened)
             }
             Intent::OpenScroll { keep_alive, token, now, holder } => {
                 self.open_pin(None, true, keep_alive, token, Some(now), holder.0)
             }
+            Intent::PinPresent(keep_alive, token) => self.pin_present(keep_alive, token),
+            Intent::ChangeReplication(change) => self.change_replication(change),
             Intent::Attach(pin, text) => self.attach(pin, text),
             Intent::SliceById(indexes) => Ok(self.slice_by_id(indexes)),
             Intent::RefusePins(set) => {

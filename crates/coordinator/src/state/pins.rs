@@ -30,8 +30,31 @@ impl State {
         opened: Option<WallTime>,
         holder: Option<Application>,
     ) -> Result<Outcome, Error> {
-        let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
-        let is_clients = index.is_some() || is_of_scroll;
+        let point = self.point_to_pin()?;
+        let epoch = point.map_or(self.sealed, |point| point.epoch);
+        let index = index.map(|name| self.catalog.index_at(name, epoch)).transpose()?.map(|index| index.id);
+        self.add_pin(PinInfo {
+            pin: Pin { epoch, token },
+            index,
+            keep_alive,
+            opened: Since(opened),
+            is_of_scroll: Since(is_of_scroll),
+            holder: Since(holder),
+            source_epoch: Since(point.map(|point| point.source_epoch)),
+        })
+    }
+
+    pub(super) fn pin_present(&mut self, keep_alive: Duration, token: u64) -> Result<Outcome, Error> {
+        let (pin, (index, opened, is_of_scroll, holder, source_epoch)) =
+            (Pin { epoch: self.sealed, token }, Default::default());
+        self.add_pin(PinInfo { pin, index, keep_alive, opened, is_of_scroll, holder, source_epoch })
+    }
+
+    fn add_pin(
+        &mut self,
+        info @ PinInfo { pin, keep_alive, holder: Since(holder), .. }: PinInfo,
+    ) -> Result<Outcome, Error> {
+        let is_clients = info.is_clients();
         // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
         if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| is_clients && self.time() < until) {
             let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
@@ -47,17 +70,8 @@ impl State {
             let reason = format!("this application has {own} points in time, which is its whole share; close some");
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        let pin = Pin { epoch: self.sealed, token };
         let life = if is_clients { keep_alive.min(UNCLAIMED_PIN_LIFE) } else { keep_alive };
         self.pin_deadlines.insert(pin, self.time() + life + PIN_GRACE);
-        let info = PinInfo {
-            pin,
-            index,
-            keep_alive,
-            opened: Since(opened),
-            is_of_scroll: Since(is_of_scroll),
-            holder: Since(holder),
-        };
         self.edit_catalog().pins.push(info);
         Ok(Outcome::Opened(pin))
     }
@@ -158,6 +172,6 @@ impl State {
     }
 
     pub(super) fn pinned_epochs(&self) -> BTreeSet<Epoch> {
-        self.pin_deadlines.keys().map(|pin| pin.epoch).collect()
+        self.pin_deadlines.keys().map(|pin| pin.epoch).chain(self.catalog.synced_epochs()).collect()
     }
 }

@@ -102,6 +102,10 @@ impl State {
         if let KeyLife::OfStep { .. } = key.life.0 { self.find_key(key).is_none() } else { self.keys.may_claim(key) }
     }
 
+    pub(super) fn has_receipt(&self, key: IdempotencyKey) -> bool {
+        self.receipt_of(key).is_some()
+    }
+
     pub(super) fn bookmark_of(&self, key: IdempotencyKey) -> Option<&Bookmark> {
         self.receipt_of(key)?.bookmark()
     }

@@ -3,7 +3,7 @@
 use super::{Draft, State};
 use crate::catalog::{LATEST, Limits, Switched};
 use crate::job::Switch;
-use epochal_model::{Alias, AliasChange, Error, ErrorKind, IndexId, Schema, SettingsChange};
+use epochal_model::{Alias, AliasChange, Error, ErrorKind, IndexId, Schema, Seq, SettingsChange};
 
 impl State {
     /// It is a conflict, and may be tried again, if the copy might lack a write.
@@ -59,9 +59,12 @@ impl State {
 
     /// Clients know the copies by the source's seqs, so no later version may get one of those.
     fn pass_seqs_of(&mut self, source: IndexId, destination: IndexId) {
-        let least = self.next_seqs.get(&source).copied().unwrap_or(0);
-        let volume = self.catalog.change_log(destination).and_then(|log| log.volumes.back()).map(|&(table, _)| table);
-        for table in volume.into_iter().chain([destination]) {
+        self.raise_seqs(destination, self.next_seqs.get(&source).copied().unwrap_or(0));
+    }
+
+    pub(super) fn raise_seqs(&mut self, index: IndexId, least: Seq) {
+        let volume = self.catalog.change_log(index).and_then(|log| log.volumes.back()).map(|&(table, _)| table);
+        for table in volume.into_iter().chain([index]) {
             let next = self.next_seqs.entry(table).or_default();
             *next = least.max(*next);
         }

@@ -180,7 +180,7 @@ impl Shared {
         self.open_pin(Intent::OpenPin { index: None, keep_alive, token: self.host.random() }, by).await
     }
 
-    async fn open_pin(&self, intent: Intent, by: Instant) -> Result<Pin, Error> {
+    pub(crate) async fn open_pin(&self, intent: Intent, by: Instant) -> Result<Pin, Error> {
         match self.decide(intent, by).await {
             Ok(Outcome::Opened(pin)) => Ok(pin),
             Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),

@@ -27,7 +27,7 @@ use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
 use crate::watermark::{Arrival, View};
 use crate::waves::Member;
-use crate::{Gateway, Pin, Shared, deadline};
+use crate::{Gateway, Pin, PinInfo, Shared, deadline};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
@@ -71,9 +71,9 @@ pub struct PinUse {
 pub struct Read<T> {
     /// The one snapshot that was read.
     pub epoch: Epoch,
-    /// Whether the gateway was cut off, so that the epoch may be up to five seconds old.
+    /// Whether the gateway was cut off, so that the epoch may be up to five seconds old, or is a follower's.
     pub stale: bool,
-    /// If so, when it will be too old. Whoever does more work before sending it must ask [`Gateway::time_left`] last.
+    /// If it was cut off, when it will be too old. Whoever does more work before sending it must ask [`Gateway::time_left`] last.
     pub expiry: Option<Expiry>,
     /// What was found.
     pub value: T,
@@ -86,6 +86,11 @@ pub struct Expiry(Duration);
 impl<T> Read<T> {
     fn fresh(epoch: Epoch, value: T) -> Read<T> {
         Read { epoch, stale: false, expiry: None, value }
+    }
+
+    /// At a pinned epoch, or at the source's which that stands for.
+    fn pinned(info: &PinInfo, value: T) -> Read<T> {
+        Read { epoch: info.shown_epoch(), stale: info.source_epoch.0.is_some(), expiry: None, value }
     }
 
     /// Another value of the same snapshot.
@@ -216,6 +221,7 @@ impl Gateway {
         let arrival = watermarks.arrive();
         if let Some(guess) =
             watermarks.guess().filter(|guess| Some(guess.epoch) >= min_epoch && !ticket.is_in_backlog())
+            && !self.needs_sync_point(&guess)
         {
             match self.run(ticket, resources, &guess, guess.epoch, Kind::Speculative(arrival), &body).await {
                 Ok(value) => return Ok(Read::fresh(guess.epoch, value?)),
@@ -230,7 +236,17 @@ impl Gateway {
             ticket = self.ticket()?;
             view = watermarks.fresh().await?;
         }
-        match self.run(ticket, resources, &view, view.epoch, Kind::Newest { stale }, &body).await {
+        let (mut point, mut stale) = (None, stale);
+        if self.needs_sync_point(&view) {
+            drop(ticket);
+            (view, point) = Box::pin(self.await_sync_point(view, min_epoch)).await?;
+            (ticket, stale) = (self.ticket()?, false);
+        }
+        let epoch = point.map_or(view.epoch, |point| point.epoch);
+        match self.run(ticket, resources, &view, epoch, Kind::Newest { stale }, &body).await {
+            Ok(value) if let Some(point) = point => {
+                Ok(Read { epoch: point.source_epoch, stale: true, expiry: None, value: value? })
+            }
             Ok(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Ok(value) => {
                 let expiry = stale.then(|| Expiry(view.expiry()));
@@ -245,12 +261,13 @@ impl Gateway {
         resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
-        let pin = self.0.open_own_pin(deadline - Instant::now(), deadline).await?;
+        let pin = self.pin_for_slow_read(deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
+        let info = view.catalog.pin(pin).filter(|it| !self.4 || it.source_epoch.0.is_none()).ok_or_else(collected)?;
         let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.map_err(|_| collected())??;
-        Ok(Read::fresh(pin.epoch, value))
+        Ok(Read::pinned(info, value))
     }
 
     async fn read_pinned<T, F: Future<Output = Result<T, Error>>>(
@@ -261,13 +278,16 @@ impl Gateway {
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let epoch = pin.epoch;
-        if let Some(least) = min_epoch.filter(|&least| epoch < least) {
-            let reason = format!("min_epoch is {least}, but the point in time is at epoch {epoch}");
-            return Err(ErrorKind::IllegalArgument.because(reason));
-        }
+        let check = |epoch| match min_epoch.filter(|&least| epoch < least) {
+            Some(least) => Err(ErrorKind::IllegalArgument
+                .because(format!("min_epoch is {least}, but the point in time is at epoch {epoch}"))),
+            None => Ok(()),
+        };
+        check(epoch)?;
         let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(pin_missing)?;
+        check(info.shown_epoch())?;
         let keep_alive = keep_alive.unwrap_or(info.keep_alive);
         let renewal = self.0.renew(pin, keep_alive, deadline);
         let kind = Kind::Pinned { index: info.index, opened: info.opened.0, watermark: view.epoch };
@@ -278,7 +298,7 @@ impl Gateway {
         };
         self.0.renew_after_use(pin, keep_alive, resources.began);
         let value = if open? { value.map_err(|_| pin_missing())?? } else { return Err(pin_missing()) };
-        Ok(Read::fresh(epoch, value))
+        Ok(Read::pinned(info, value))
     }
 
     fn resources<'a>(&self, account: &'a Account, progress: &'a Mutex<Progress>, timeout: Duration) -> Resources<'a> {

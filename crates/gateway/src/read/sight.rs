@@ -23,7 +23,7 @@ pub(crate) struct Sight {
 impl Gateway {
     /// The same gateway, but all that is read or written through it keeps to what a key covers.
     pub fn limited_to(&self, key: Arc<ApiKey>, compile: CompileFilter) -> Gateway {
-        Gateway(self.0.clone(), self.1, Some(Sight { key, compile }), self.3.clone())
+        Gateway(self.0.clone(), self.1, Some(Sight { key, compile }), self.3.clone(), self.4)
     }
 
     /// The API keys of the catalog, with every change that has been acknowledged.

@@ -133,7 +133,8 @@ impl Shared {
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
             // By the very catalog that gives the targets, so the coordinator's check of those covers the key as well.
-            match limits.map_or(Ok(()), |key| check_limits(key, writes, &view.catalog)) {
+            let allowed = limits.map_or(Ok(()), |key| check_limits(key, writes, &view.catalog));
+            match allowed.and_then(|()| check_replication(writes, &view.catalog)) {
                 Ok(()) => {}
                 Err(refusal) if fresh => {
                     return Err(Box::pin(self.refuse_unless_applied(refusal, keyed, deadline)).await);
@@ -218,6 +219,17 @@ pub(super) fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) ->
     Ok(())
 }
 
+/// A follower takes only its source's versions, and a fenced source none at all.
+fn check_replication(writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
+    let is_taken = |write: &Write| write.action == Action::Reissue || is_replayed(write, catalog);
+    catalog.replication.0.check_takes_writes().or_else(|it| writes.iter().all(is_taken).then_some(()).ok_or(it))
+}
+
+/// Whether it is a follower's, whose source has accepted it and has mapped its fields.
+fn is_replayed(write: &Write, catalog: &Catalog) -> bool {
+    catalog.replication.0.follower().is_some() && super::mirrors(write)
+}
+
 /// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes that are missing.
 /// The targets are complete only if there are none of those, and no mapping may grow.
 async fn survey(
@@ -255,6 +267,7 @@ async fn survey(
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
+            (_, Ok((_, index, _))) if write.expect == Expect::Same(index.id) && is_replayed(write, catalog) => Ok(()),
             (action, Ok((target, index, _))) if *action != Action::Reissue && catalog.bars_writes(target) => {
                 Err(crate::read::backup::being_restored(index))
             }

@@ -178,7 +178,7 @@ impl Run<'_> {
         let (scroll, indexes, has_work) = loop {
             let request = self.step.request();
             let account = request.account.part();
-            let Some(begun) = Scroll::begin(&request, &account, &first, KEEP_ALIVE).await? else {
+            let Some(begun) = Scroll::begin(&request, &account, &first, (KEEP_ALIVE, None)).await? else {
                 return Ok(self.end(Counts::default()));
             };
             let has_work = !begun.page.value.hits.documents.is_empty() && self.job.max_docs > 0;

@@ -5,7 +5,6 @@
 //! place of whatever has its id, so a step bears repeating.
 
 mod global_state;
-mod load;
 mod moment;
 mod renaming;
 mod replay;
@@ -14,6 +13,7 @@ pub use global_state::is_saved_template;
 
 use crate::endpoints::{call, segment};
 use crate::format::*;
+use crate::load::{self, Next};
 use crate::mappings::{
     has_late_options, has_only_grown, in_terms_of, last_settings, only_reserves, restore_rules, suspend_limits,
     suspend_rules, with_first_options, withheld_aliases,
@@ -26,6 +26,7 @@ use epochal_api::request::Request;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
+use epochal_gateway::applier::Destination;
 use epochal_gateway::{Gateway, JobEffect, JobInfo, Reader};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, Error, ErrorKind, FillChange, FillPhase, FillToken, IndexId, Pattern, check_index_name};
@@ -233,8 +234,7 @@ impl Job for Restore {
                 Phase::Creating
             }
             Phase::Creating => Phase::Loading(Default::default()),
-            Phase::Loading(position) => match load::snapshot(step, &mut plan, position, &mut progress.documents).await?
-            {
+            Phase::Loading(position) => match plan.load(step, position, &mut progress.documents).await? {
                 Some(position) => Phase::Loading(position),
                 None if progress.documents != progress.total => {
                     let reason = format!("has {} documents, where it states {}", progress.documents, progress.total);
@@ -418,6 +418,24 @@ impl Plan {
         let tokens = places.clone().map(token).collect();
         let unfinished = places.filter(|&place| self.chosen[place].1.is_unfinished).map(token).collect();
         FillChange::Finish { tokens, gives_aliases: true, unfinished }
+    }
+
+    /// Loads some documents, and counts them. Gives where to go on, unless all are loaded.
+    async fn load(&mut self, step: &mut Step, at: load::Position, count: &mut u64) -> Result<Option<load::Position>> {
+        let (list, number): (List, _) =
+            match load::next(&self.manifest, self.chosen.get(at.index).map(|it| it.1.id), at) {
+                Next::End => return Ok(None),
+                Next::Skip(next) => return Ok(Some(next)),
+                Next::List(object, number) => (self.store.json(object).await?, number),
+            };
+        match number.and_then(|number| list.mappings.get(&number)) {
+            Some(mapping) => self.map(step, at.index, mapping).await?,
+            None => self.map_as_in(step, at.index, &self.manifest.definitions.clone()).await?,
+        }
+        let destination = Destination::Fill(self.token(at.index));
+        let (next, loaded) = load::some(step, &self.store, (&list, number), at, destination).await?;
+        *count += loaded;
+        Ok(Some(next))
     }
 
     /// Gives an index a mapping, without its rules for unknown fields.

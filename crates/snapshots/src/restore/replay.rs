@@ -1,33 +1,26 @@
 //! Writes a log's changes to the hidden indexes.
 //!
-//! Only the order of each document's own changes matters. So the documents are dealt out to *lanes*, which wait neither for
-//! each other nor for the store.
-//!
 //! A mapping cannot be taken back, and a step may be taken again. So a step ends before any index needs a second one.
 
-use super::load::{Line, room};
 use super::{Origin, Plan};
 use crate::format::*;
+use crate::lanes::{Dealt, Lanes};
+use crate::load::Line;
 use crate::store::Store;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::applier::{Applier, Mirrored, Source};
+use epochal_gateway::applier::Destination;
 use epochal_jobs::Step;
-use epochal_model::{Epoch, FillToken, IndexId, Slot, Write};
-use futures::future::{try_join, try_join_all};
+use epochal_model::{Epoch, FillToken, IndexId};
+use futures::future::try_join;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-const LANES: usize = 16;
 const PAGES_AT_ONCE: usize = 4;
-/// Of the changes that are in the lanes.
-const MAX_WAITING_BYTES: usize = 64 << 20;
 /// A step begins no further segment after so long, or once it has read a second's worth of `requests_per_second`.
 const STEP: Duration = Duration::from_secs(4);
 
@@ -40,7 +33,7 @@ struct Stretch {
     at: (Epoch, Offset),
     place: usize,
     mapping: Mapping,
-    by_lane: [Vec<Mirrored>; LANES],
+    changes: Dealt,
 }
 
 #[derive(PartialEq)]
@@ -93,12 +86,10 @@ async fn write_until_remapped(
     rest: &mut BoxStream<'_, Result<Stretch>>,
     count: &mut u64,
 ) -> Result<Option<Stretch>> {
-    let max_bytes = step.gateway().host().limit(MAX_WAITING_BYTES.min(room(step)));
-    let room = Arc::new(Semaphore::new(max_bytes));
-    let (lanes, ends): (Vec<_>, Vec<_>) = (0..LANES).map(|_| unbounded_channel()).unzip();
+    let (lanes, writing) = Lanes::open(step);
     let deal = async move {
         let mut given = BTreeMap::new();
-        while let Some(Stretch { place, mapping, by_lane, .. }) =
+        while let Some(Stretch { place, mapping, changes, .. }) =
             next.take_if(|next| given.get(&next.place).is_none_or(|given| *given == next.mapping))
         {
             match &mapping {
@@ -108,30 +99,14 @@ async fn write_until_remapped(
                 Mapping::Last => plan.map(step, place, &plan.chosen[place].1.json()?["mappings"]).await?,
             }
             given.insert(place, mapping);
-            for (lane, writes) in lanes.iter().zip(by_lane) {
-                *count += writes.len() as u64;
-                let bytes: usize = writes.iter().map(|(write, _)| 2 * size_of::<Write>() + write.action.bytes()).sum();
-                let permit = room.clone().acquire_many_owned(bytes.min(max_bytes) as u32).await;
-                lane.send((writes, permit.expect("it is never closed"))).map_err(|_| Failure::panic())?;
-            }
+            *count += changes.count() as u64;
+            lanes.send(changes).await?;
             next = rest.try_next().await?;
         }
         drop(lanes);
         Ok(next)
     };
-    let writers = Vec::from_iter(ends.into_iter().map(|lane| write_lane(step, lane)));
-    Ok(try_join(deal, try_join_all(writers)).await?.0)
-}
-
-async fn write_lane(step: &Step, mut lane: UnboundedReceiver<(Vec<Mirrored>, OwnedSemaphorePermit)>) -> Result<()> {
-    let mut waiting = Vec::new();
-    while lane.recv_many(&mut waiting, usize::MAX).await > 0 {
-        let mut writes = Vec::new();
-        waiting.iter_mut().for_each(|(more, _)| writes.append(more));
-        step.applier(Source::Backup).apply(Applier::batches(writes, None), Applier::BATCHES_AT_ONCE / LANES).await?;
-        waiting.clear();
-    }
-    Ok(())
+    Ok(try_join(deal, writing).await?.0)
 }
 
 impl Log<'_> {
@@ -171,26 +146,26 @@ impl Log<'_> {
                 changes =
                     BTreeMap::from_iter(changes.into_iter().map(|it| (it.id.clone(), it))).into_values().collect();
             }
-            let mut by_mapping = BTreeMap::<_, [Vec<Mirrored>; LANES]>::new();
+            let mut by_mapping = BTreeMap::<_, Dealt>::new();
             for change in changes {
-                let lanes = by_mapping.entry(change.mapping.unwrap_or(u64::MAX)).or_default();
-                lanes[usize::from(Slot::of(&change.id).0) % LANES].push(change.into_write(token, &text));
+                let dealt = by_mapping.entry(change.mapping.unwrap_or(u64::MAX)).or_default();
+                dealt.push(change.into_write(Destination::Fill(token), &text));
             }
             serde_json::Result::Ok(by_mapping)
         };
         let by_mapping = self.step.gateway().host().blocking(parse).await;
         let by_mapping = by_mapping.map_err(|error| self.store.damaged(object, error))?;
-        self.changes_read.fetch_add(by_mapping.values().flatten().map(Vec::len).sum(), Relaxed);
+        self.changes_read.fetch_add(by_mapping.values().map(Dealt::count).sum(), Relaxed);
         // No mapping may be given before the changes that need an earlier one.
         let later = segment.changes[number + 1..].iter().filter(|it| it.index == *index);
         let awaited = later.flat_map(|it| it.mappings.values()).next();
-        let stretch = |(ordinal, (mapping, by_lane))| {
+        let stretch = |(ordinal, (mapping, changes))| {
             let mapping = match mappings.get(&mapping).or(awaited) {
                 Some(earlier) => Mapping::Earlier(earlier.clone()),
                 None if segment.epoch >= through => Mapping::Last,
                 None => Mapping::AsIn(segment.definitions.clone()),
             };
-            Stretch { at: (segment.after, (number, ordinal)), place, mapping, by_lane }
+            Stretch { at: (segment.after, (number, ordinal)), place, mapping, changes }
         };
         Ok(by_mapping.into_iter().enumerate().map(stretch).filter(|it| it.at >= self.from).collect())
     }

@@ -7,11 +7,14 @@
 //!
 //! All applications' uses of one key are in the same chain, so that a request of an unknown application finds them.
 
+mod inherited;
+
 use super::api_keys::AddedApplications;
 use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
 use epochal_compat::Since;
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
+use inherited::{INHERITED, already_applied};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -129,7 +132,9 @@ impl Keys {
     /// What a request is told if its key is taken.
     pub fn find(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
-        let applied_by = |key| self.find_try(key).filter(|it| matches!(it, Repeat::Of(..)));
+        let applied_by = |key| {
+            self.find_try(key).filter(|it| !matches!(it, Repeat::Refused(Error { kind: ErrorKind::KeyReused, .. })))
+        };
         self.find_try(wanted).or_else(|| wanted.of_later_tries().find_map(applied_by))
     }
 
@@ -146,7 +151,8 @@ impl Keys {
             found = uses.find(|(record, _)| record.body == body).unwrap_or(found);
         }
         let (record, first_use) = found;
-        (!wanted.has_outlived(first_use)).then(|| match record.body == body {
+        (first_use == INHERITED || !wanted.has_outlived(first_use)).then(|| match record.body == body {
+            true if first_use == INHERITED => Repeat::Refused(already_applied()),
             true => Repeat::Of(first_use, Since(record.application)),
             false => Repeat::Refused(reused()),
         })
@@ -195,7 +201,11 @@ impl Keys {
 
     pub fn forget_expired(&mut self, now: LogTime) {
         let expired = self.chunks.iter().take_while(|chunk| chunk.time + CHUNK_TIME + KEY_TTL < now).count();
-        for chunk in self.chunks.drain(..expired) {
+        self.forget_chunks(expired);
+    }
+
+    fn forget_chunks(&mut self, count: usize) {
+        for chunk in self.chunks.drain(..count) {
             chunk.records().for_each(|record| *self.held.entry(record.application).or_default() -= 1);
             self.held.retain(|_, held| *held > 0);
         }
@@ -252,7 +262,11 @@ impl Keys {
     }
 
     fn chunk_for_newest(&mut self, has_application: bool, epoch: Epoch, now: LogTime) -> &mut Chunk {
-        let is_open = |chunk: &Chunk| now <= chunk.time + CHUNK_TIME && u16::try_from(epoch.0 - chunk.epoch.0).is_ok();
+        let is_open = |chunk: &Chunk| {
+            now <= chunk.time + CHUNK_TIME
+                && (epoch == INHERITED) == (chunk.epoch == INHERITED)
+                && u16::try_from(epoch.0 - chunk.epoch.0).is_ok()
+        };
         if !self.chunks.back().is_some_and(|chunk| is_open(chunk) && (chunk.has_applications.0 || !has_application)) {
             if let Some(full) = self.chunks.back_mut() {
                 // Gives back the room that it had to grow in.

@@ -1,0 +1,133 @@
+//! Has a follower's clients read its [sync points](SyncPoint), and gives its source what a follower needs to know.
+
+use crate::watermark::View;
+use crate::{Gateway, Pin, Reader, deadline, no_majority};
+use epochal_coordinator::{
+    Blueprint, GlobalState, IndexBlueprint, Intent, KeyPage, Replication, ReplicationChange, Revision, SyncPoint,
+    no_sync_point,
+};
+use epochal_model::{Alias, Epoch, Error, ErrorKind, IdempotencyKey, Index, Sharding};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How often a read looks for the source's epoch that it waits for.
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
+
+impl Gateway {
+    /// One for the cluster's own work. Even on a follower it reads the present, which may be no epoch of the source.
+    pub fn at_present(&self) -> Gateway {
+        Gateway { 4: true, ..self.clone() }
+    }
+
+    /// With every change that has been acknowledged. A promotion that is not confirmed yet is waited for.
+    pub async fn replication(&self, timeout: Duration) -> Result<Arc<Replication>, Error> {
+        let read = async {
+            let replication = self.0.watermarks.fresh().await?.catalog.replication.0.clone();
+            if let Some(promotion) = replication.following.as_ref().and_then(|it| it.promotion) {
+                self.0.watermarks.confirm(promotion.epoch).await;
+            }
+            Ok(replication)
+        };
+        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+
+    /// By the last catalog that it has seen.
+    pub fn known_replication(&self) -> Arc<Replication> {
+        self.0.watermarks.last_view().map(|view| view.catalog.replication.0.clone()).unwrap_or_default()
+    }
+
+    /// Gives an order to a follower, or to a fenced source.
+    pub async fn change_replication(
+        &self,
+        change: ReplicationChange,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        self.change(Intent::ChangeReplication(change), key, timeout).await
+    }
+
+    /// The idempotency keys from a number on that were claimed between two epochs. The second must have been read.
+    pub async fn key_page(
+        &self,
+        (after, through): (Option<Epoch>, Epoch),
+        from: u64,
+        timeout: Duration,
+    ) -> Result<KeyPage, Error> {
+        timeout_at(deadline(timeout), self.0.coordinator.key_page(after, through, from))
+            .await
+            .map_err(|_| no_majority())
+    }
+
+    #[inline]
+    pub(crate) fn needs_sync_point(&self, view: &View) -> bool {
+        !self.4 && view.catalog.replication.0.following_at(view.epoch).is_some()
+    }
+
+    /// Gives no sync point, and a fresh view, if the follower is promoted meanwhile.
+    pub(crate) async fn await_sync_point(
+        &self,
+        mut view: View,
+        min_epoch: Option<Epoch>,
+    ) -> Result<(View, Option<SyncPoint>), Error> {
+        while let Some(following) = view.catalog.replication.0.following_at(view.epoch) {
+            if min_epoch.is_none() && !following.allows_stale_reads {
+                return Err(ErrorKind::Unavailable.because(
+                    "this cluster is a follower, whose answers are stale; give a [min_epoch], which may be 0",
+                ));
+            } else if following.points.is_empty() && following.promotion.is_none() {
+                return Err(no_sync_point());
+            } else if let Some(point) = following.point_at(view.epoch).filter(|it| Some(it.source_epoch) >= min_epoch) {
+                return Ok((view, Some(point)));
+            }
+            sleep(LOOK_AGAIN).await;
+            view = self.0.watermarks.fresh().await?;
+        }
+        Ok((view, None))
+    }
+
+    pub(crate) async fn pin_for_slow_read(&self, by: Instant) -> Result<Pin, Error> {
+        match self.4 && self.known_replication().follower().is_some() {
+            true => self.0.open_pin(Intent::PinPresent(by - Instant::now(), self.0.host.random()), by).await,
+            false => self.0.open_own_pin(by - Instant::now(), by).await,
+        }
+    }
+}
+
+impl Reader {
+    /// It may have changed after this reader's epoch.
+    pub fn replication(&self) -> &Replication {
+        &self.catalog.replication.0
+    }
+
+    /// See [`Catalog::check_may_follow`](epochal_coordinator::Catalog::check_may_follow).
+    pub fn check_may_follow(&self) -> Result<(), Error> {
+        self.catalog.check_may_follow()
+    }
+
+    /// All that is defined at its epoch. The templates have no history but these revisions.
+    pub fn blueprint(&self, revisions: &[Arc<Revision>]) -> Blueprint {
+        let mut aliases = BTreeMap::<_, Vec<Alias>>::new();
+        self.aliases().for_each(|(alias, id)| aliases.entry(id).or_default().push(alias.clone()));
+        aliases.values_mut().for_each(|own| own.sort());
+        let define = |index: Arc<Index>| {
+            let Index { id, shards, splits_hot_terms, .. } = *index;
+            let blueprint = IndexBlueprint {
+                name: index.name.clone(),
+                sharding: Sharding { shards, splits_hot_terms },
+                schema: index.schema.clone(),
+                aliases: aliases.remove(&id).unwrap_or_default(),
+                fill: self.catalog.abandoned_fill_at(id, self.epoch),
+            };
+            (id, blueprint)
+        };
+        let indexes = self.indexes().into_iter().map(define).collect();
+        let mut templates = self.templates().to_vec();
+        let later = revisions.iter().rev().take_while(|revision| revision.epoch > self.epoch);
+        for (kind, name, former) in later.flat_map(|revision| &revision.templates) {
+            templates.retain(|it| (it.kind, &it.name) != (*kind, name));
+            templates.extend(former.clone());
+        }
+        Blueprint { indexes, global: GlobalState { templates, scripts: self.stored_scripts().clone() } }
+    }
+}
