@@ -255,6 +255,12 @@ impl Step {
         self.news.borrow().job.as_ref().is_some_and(|job| !job.progress.is_empty())
     }
 
+    /// Whether another run has ended it, as one may while this gateway is held up.
+    pub async fn has_ended(&self) -> Result<bool> {
+        let Some(id) = self.news.borrow().job.as_ref().map(|job| job.id) else { return Ok(false) };
+        Ok(self.gateway().jobs(Some(id), self.time_left()).await?.pop().is_none_or(|job| job.answer.is_some()))
+    }
+
     /// Whether it has been asked to stop. A step that waits for long should look.
     pub fn is_cancelled(&self) -> bool {
         self.news.borrow().job.as_ref().is_some_and(|job| job.is_cancelled)

@@ -154,7 +154,10 @@ pub async fn save(
     let (epoch, now, answered) = (survey.epoch, present.time.0, monotonic());
     let reading = Reading { time: now, reader, monotonic: answered, took: answered - asked };
     let looked = now - (answered - began);
-    if end.last.after.is_some() && previous.is_none() {
+    // The logs of changes end with the job, and their absence would pass for calm.
+    if step.has_ended().await? {
+        return Ok(Outcome::EndsAt(end));
+    } else if end.last.after.is_some() && previous.is_none() {
         return Ok(Outcome::Broken(LOST_END.into(), epoch));
     } else if survey.is_lost {
         return Ok(match store.sound_segment(stream, after).await? {

@@ -287,3 +287,26 @@ fn a_continuous_backup_whose_task_has_ended_is_started_anew_each_time() {
         assert_eq!(restore(rig, Err(epoch)).await.unwrap().1, rig.contents("shop").await.1);
     });
 }
+
+/// The changes are dropped with the task, and the gateway would take their absence for calm.
+#[test]
+fn a_gateway_that_was_held_up_saves_no_segment_once_its_backup_has_ended() {
+    for_seeds(1, shape, async |rig| {
+        rig.load("shop", 3).await;
+        add_vault_at_gateway_0(rig).await;
+        sleep(10 * SECOND).await;
+        let held = rig.bucket.trap("GET log", 0).await.unwrap();
+        rig.bucket.disarm();
+        rig.shunned.set(Some(0));
+        let frozen = rig.cluster.impose(&[0], &[epochal_sim::Condition::Frozen]);
+        rig.must("DELETE /_snapshot/vault", "").await;
+        let unsaved = write(rig, "shop").await;
+        await_no_task(rig).await;
+        rig.cluster.lift(frozen);
+        drop(held);
+        sleep(20 * SECOND).await;
+        add_plain_vault(rig).await;
+        let covered = rig.get("/_snapshot/vault/_continuous").await["covered"].take();
+        assert!(covered.as_array().unwrap().iter().all(|it| it["to_epoch"].as_u64() < Some(unsaved)), "{covered}");
+    });
+}
