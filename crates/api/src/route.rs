@@ -179,7 +179,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search", Some("point_in_time")) => None,
         ("_search", Some("scroll")) if method == Method::DELETE => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_explain" | "_source" | "_analyze", _) => Some(Work::Read),
-        ("_validate" | "_render" | "_field_caps" | "_changes", _) => Some(Work::Read),
+        ("_validate" | "_render" | "_field_caps" | "_changes" | "_codebooks", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
         ("_delete_by_query" | "_update_by_query" | "_reindex", Some(task)) if !task.is_empty() => None,
         ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {

@@ -114,6 +114,11 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
         return Err(ErrorKind::Script.because("a function of vectors needs a field of type [knn_vector]").into());
     }
+    if script.reads_vectors.0 && script.fields.iter().any(|field| field.is_vector.0 && schema.is_nested(field.id)) {
+        return Err(ErrorKind::Script
+            .because("a script cannot read the vectors of nested objects; use a [knn]")
+            .into());
+    }
     meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
     Ok(script.into())
 }

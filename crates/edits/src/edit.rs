@@ -13,14 +13,14 @@ use crate::panics::{guarded, read_guarded};
 use crate::prices::{self, GroupRows};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use crate::vectors::{NO_ROW, SPLICED_BYTE_COST, VectorFields, Vectors};
-use crate::{foresight, scripted};
+use crate::{codebook, foresight, scripted};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
-    Action, Change, EpochHead, Error, ErrorKind, FieldKind, GroupId, Index, Schema, Seq, SourceFilter, Unmappable,
-    Written,
+    Action, Change, EpochHead, Error, ErrorKind, FieldKind, GroupId, Index, NewRevision, Schema, Seq, SourceFilter,
+    Unmappable, VectorExtras, Written,
 };
 use epochal_platform::Host;
 use epochal_routes::messages::ItemRef;
@@ -86,6 +86,8 @@ struct Edit<'a> {
     documents: ChangeWriter,
     vector_fields: VectorFields<'a>,
     vectors: ChangeWriter,
+    /// The ids of the codebooks that have a new revision.
+    revised: Vec<&'a str>,
     recorder: Option<Recorder>,
     postings: Indexers,
     /// What the present item has cost beyond the most that it had to pay beforehand.
@@ -126,6 +128,7 @@ impl<'o> Editor<'o> {
             documents,
             vector_fields: VectorFields::of(&index.schema),
             vectors: ChangeWriter::default(),
+            revised: Vec::new(),
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
             postings: Indexers::with_capacity(index, items.len()).sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
             surcharge: 0,
@@ -185,6 +188,10 @@ fn without_copies_of_numbers(schema: &Schema) -> Box<Schema> {
     }))
 }
 
+fn vector_extras<'a>(item: &'a ItemRef) -> Option<&'a VectorExtras> {
+    item.extras.as_ref()?.vectors.0.as_deref()
+}
+
 /// For each write, whether a later one has the same id.
 fn written_again(items: &[(&ItemRef, Payer)]) -> Vec<bool> {
     let mut later = HashSet::with_capacity(items.len());
@@ -203,6 +210,9 @@ impl<'a> Edit<'a> {
         row: Option<&Stored>,
         buffers: &mut Editor,
     ) -> Result<(Written, Option<Bytes>), Error> {
+        if let Some(VectorExtras::Revision(revision)) = vector_extras(item) {
+            return Ok((self.revise(item.id, revision), None));
+        }
         if let Some(error) = self.held_back.get(&(payer, item.id)) {
             return Err(error.clone());
         }
@@ -213,6 +223,20 @@ impl<'a> Edit<'a> {
                 self.held_back.insert((payer, item.id), error.clone());
             }
         })
+    }
+
+    /// It takes its seq whatever comes of it, so that no document's depends on a codebook.
+    fn revise(&mut self, id: &'a str, revision: &NewRevision) -> Written {
+        let (seq, epoch) = (self.next_seq, self.head.epoch);
+        self.next_seq += 1;
+        if self.revised.contains(&id) || !codebook::revise(self.before, &mut self.vectors, (id, seq, epoch), revision) {
+            return Written { change: Change::Noop, version: 0, seq };
+        }
+        self.revised.push(id);
+        if seq < DRY_RUN_SEQ {
+            emit(Event::Revised { index: &self.index.name, epoch: epoch.0, seq, encoded: &revision.encoded });
+        }
+        Written { change: Change::Updated, version: 0, seq }
     }
 
     /// Makes a write if its request can afford it.
@@ -369,14 +393,20 @@ impl<'a> Edit<'a> {
             guarded(|| foresight::guard(id, source, self.index, self.head, meter))?;
         }
         let (seq, fields) = (self.next_seq, &self.vector_fields);
+        let given = match vector_extras(item) {
+            Some(VectorExtras::Filings(it)) if it.index == self.index.id && self.head.epoch <= it.valid_until => {
+                &it.each[..]
+            }
+            _ => &[],
+        };
         let (source, vectors) = match (source, old_vectors) {
             (None, _) => (None, None),
-            (source, old) if item.action == Action::Reissue => (source, old.map(Vectors::owned)),
+            (source, old) if item.action == Action::Reissue => (source, old.map(|old| old.refiled(given))),
             (Some(lean), Some(old)) if spares_vectors => {
                 let vectors = guarded(|| fields.carry(&lean, old, meter))?;
                 (Some(lean), Some(vectors))
             }
-            (Some(whole), old) => match guarded(|| fields.lift(&whole, seq, old, meter))? {
+            (Some(whole), old) => match guarded(|| fields.lift(&whole, seq, (old, given), meter))? {
                 Some((lean, vectors)) => (Some(lean.into()), Some(vectors)),
                 None => (Some(whole), None),
             },
@@ -386,7 +416,7 @@ impl<'a> Edit<'a> {
             && !spares_vectors
             && vectors.as_ref().is_some_and(|new| new.seq != seq)
             && detects_noop(update, old, copy_began)
-            && let Some((patch, _)) = guarded(|| fields.lift(update.patch, seq, None, meter))?
+            && let Some((patch, _)) = guarded(|| fields.lift(update.patch, seq, (None, given), meter))?
             && guarded(|| epochal_source::merge_metered(lean, &patch, meter))?.is_none()
         {
             return Ok((old.stamp.written(Change::Noop), show(Some(lean), old_vectors)?));
@@ -493,6 +523,9 @@ impl<'a> Edit<'a> {
             self.vectors.kill(old.seq);
         }
         vectors.iter().for_each(|vectors| vectors.store(&mut self.vectors, id, seq));
+        for (place, cell) in vectors.iter().flat_map(Vectors::cells).enumerate().filter(|_| seq < DRY_RUN_SEQ) {
+            emit(Event::Filed { index: &self.index.name, epoch: self.head.epoch.0, id, seq, place, cell: cell.0 });
+        }
         drop(spliced);
         if let Some(seq) = old.map(|old| old.seq).or(deletion.map(|deletion| deletion.seq))
             && !buffers.oversight.as_mut().is_some_and(|it| it.replaces_rescued(item))

@@ -9,6 +9,7 @@
 mod budget;
 pub mod change_log;
 mod chunks;
+pub mod codebook;
 mod decision;
 pub mod documents;
 mod edit;

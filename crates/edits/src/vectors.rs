@@ -4,10 +4,13 @@
 //! them. The document's own row has that seq, a *lean* source with a [`GAP`] for each, and their *filings*:
 //!
 //! ```text
-//! blob of the vectors = id (field:u16 dimension:u16 value:f32*)*     by ascending field
+//! blob of the vectors = id (field:u16 dimension:u16 value:f32*)*     by ascending field, and then as in the source
 //! filings             = hash:u128 filing*                            likewise; the hash is of all that follows the id
-//! filing              = field:u16 gap:u32 cell:u32 bytes:u16 code    the gap is its place in the source
+//! filing              = field:u16 gap:u32 hash:u64 cell:u32 bytes:u16 code
 //! ```
+//!
+//! A filing's gap is its vector's place in the source. Its cell and its code are those that a gateway has [given](epochal_model::Filings)
+//! for its hash. Failing that, the first vector of a field goes to the first cell, and any others to none.
 //!
 //! Whoever reads the document gets its *whole* source, which takes no mapping. So does a write that may touch a vector.
 
@@ -15,11 +18,12 @@ use crate::decision::check_bytes;
 use crate::documents::{ID_LENGTH, Stored, id_length};
 use bytes::Bytes;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Action, Cell, Error, Field, FieldId, Schema, Seq, Target};
+use epochal_model::{self as model, Action, Cell, Error, Field, FieldId, Schema, Seq, Target};
 use epochal_source::Analysis;
 use epochal_source::vectors::{self as json, GAP};
 use epochal_store::{ChangeWriter, Damage, Row, Snapshot};
-use epochal_vectors::{floats, put_floats};
+use epochal_vectors::{Point, floats, put_floats};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{borrow::Cow, ops::Range};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,6 +34,9 @@ const MAX_BYTES_OF_A_VALUE: usize = 17;
 /// For each byte of a whole source that is put together, and of a code that is passed on.
 pub(crate) const SPLICED_BYTE_COST: usize = 4;
 const CODE_BYTE_COST: usize = 8;
+
+/// To read and compare so many takes about a millisecond.
+const FULL_BYTES: usize = 1 << 20;
 
 /// The seq of vectors that a salvage has taken from a segment which it leaves out. Their next version stores them anew.
 pub(crate) const NO_ROW: Seq = Seq::MAX;
@@ -48,6 +55,7 @@ pub(crate) struct Vectors<'a> {
 struct Filing<'a> {
     field: FieldId,
     gap: usize,
+    hash: u64,
     cell: Cell,
     code: &'a [u8],
 }
@@ -56,10 +64,27 @@ impl Filing<'_> {
     fn put(self, out: &mut Vec<u8>) {
         out.extend(self.field.0.to_le_bytes());
         out.extend((self.gap as u32).to_le_bytes());
+        out.extend(self.hash.to_le_bytes());
         out.extend(self.cell.0.to_le_bytes());
         out.extend((self.code.len() as u16).to_le_bytes());
         out.extend_from_slice(self.code);
     }
+}
+
+/// Puts all of a field's vectors where a gateway wants them, if that has spoken of each. Tells whether it has.
+fn move_all<'a>(own: &mut [Filing<'a>], given: &'a [model::Filing], code_bytes: usize) -> bool {
+    let given = given
+        .iter()
+        .rev()
+        .filter(|it| it.field == own[0].field && (it.cell == Cell::NONE || it.code.len() == code_bytes));
+    let (given, mut taken) = (BTreeMap::from_iter(given.map(|it| (it.hash, it))), BTreeSet::from([Cell::NONE]));
+    let moved = |filing: &Filing<'a>| {
+        let model::Filing { cell, code, .. } = given.get(&filing.hash)?;
+        let (cell, code) = if taken.insert(*cell) { (*cell, &code[..]) } else { (Cell::NONE, &[][..]) };
+        Some(Filing { cell, code, ..*filing })
+    };
+    let moved = own.iter().map(moved).collect::<Option<Vec<_>>>().filter(|_| taken.len() > 1);
+    moved.map(|moved| own.copy_from_slice(&moved)).is_some()
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
@@ -83,6 +108,21 @@ impl Vectors<'_> {
         Vectors { seq: self.seq, filings: self.filings.to_vec().into(), unstored: self.unstored.clone() }
     }
 
+    /// The same, in the cells that a gateway has given.
+    pub fn refiled(&self, given: &[model::Filing]) -> Vectors<'static> {
+        let mut filings = self.filings[..HASH_BYTES].to_vec();
+        for own in Vec::from_iter(self.filings()).chunk_by_mut(|a, b| a.field == b.field) {
+            move_all(own, given, own.iter().map(|filing| filing.code.len()).fold(0, usize::max));
+            own.iter().for_each(|filing| filing.put(&mut filings));
+        }
+        Vectors { seq: self.seq, filings: filings.into(), unstored: self.unstored.clone() }
+    }
+
+    /// That of each.
+    pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        self.filings().map(|filing| filing.cell)
+    }
+
     /// The same, with their values. The snapshot is that of the documents.
     pub fn rescued_from(self, snapshot: &Snapshot) -> Self {
         let values = Bytes::copy_from_slice(read(row_of(snapshot, self.seq), &mut Vec::new()));
@@ -93,11 +133,13 @@ impl Vectors<'_> {
         let mut bytes = &self.filings[HASH_BYTES..];
         std::iter::from_fn(move || {
             let field = FieldId(u16::from_le_bytes(take(&mut bytes)?));
-            let [gap, cell] = [take(&mut bytes)?, take(&mut bytes)?].map(u32::from_le_bytes);
+            let (gap, hash) = (u32::from_le_bytes(take(&mut bytes)?), u64::from_le_bytes(take(&mut bytes)?));
+            let cell = u32::from_le_bytes(take(&mut bytes)?);
             let code_bytes = u16::from_le_bytes(take(&mut bytes)?);
             Some(Filing {
                 field,
                 gap: gap as usize,
+                hash,
                 cell: Cell(cell),
                 code: bytes.split_off(..usize::from(code_bytes))?,
             })
@@ -106,7 +148,11 @@ impl Vectors<'_> {
 
     /// Gives the analysis of their lean source their postings.
     pub fn file(&self, analysis: &mut Analysis) {
-        self.filings().for_each(|Filing { field, cell, code, .. }| analysis.add_cell(field, cell, code));
+        let mut filed = self.filings().filter(|filing| filing.cell != Cell::NONE).peekable();
+        while let Some(&Filing { field, .. }) = filed.peek() {
+            let own = std::iter::from_fn(|| filed.next_if(|filing| filing.field == field));
+            analysis.add_cells(field, own.map(|filing| (filing.cell, filing.code)));
+        }
     }
 
     /// The whole source. The snapshot is that of the documents.
@@ -189,10 +235,15 @@ impl<'a> VectorFields<'a> {
     pub fn carry(&self, lean: &[u8], old: &Vectors, meter: &CostMeter) -> Result<Vectors<'static>, Error> {
         let (mut filings, mut bytes) = (Vec::with_capacity(old.filings.len()), lean.len());
         filings.extend_from_slice(&old.filings[..HASH_BYTES]);
+        let mut gaps = Vec::new().into_iter();
         for filing in old.filings() {
             let field = self.schema.field(filing.field);
-            meter.charge(lean.len() + CODE_BYTE_COST * filing.code.len())?;
-            let gap = json::locate(lean, field)?.filter(|gap| lean[gap.clone()] == *GAP.as_bytes());
+            if gaps.len() == 0 {
+                meter.charge(lean.len())?;
+                gaps = json::locate(lean, field)?.into_iter();
+            }
+            meter.charge(CODE_BYTE_COST * filing.code.len())?;
+            let gap = gaps.next().filter(|gap| lean[gap.clone()] == *GAP.as_bytes());
             Filing { gap: gap.expect("the update has spared it").start, ..filing }.put(&mut filings);
             bytes += MAX_BYTES_OF_A_VALUE * field.vector().map_or(0, |options| usize::from(options.dimension));
         }
@@ -206,17 +257,20 @@ impl<'a> VectorFields<'a> {
         &self,
         whole: &[u8],
         seq: Seq,
-        old: Option<&Vectors>,
+        (old, given): (Option<&Vectors>, &[model::Filing]),
         meter: &CostMeter,
     ) -> Result<Option<(Vec<u8>, Vectors<'static>)>, Error> {
         let (mut found, mut stored) = (Vec::<(FieldId, Range<usize>, Vec<f32>)>::new(), Vec::new());
         for &(id, field) in &self.fields {
             meter.charge(whole.len())?;
-            let Some(span) = json::locate(whole, field)? else { continue };
-            let vector = json::read(&whole[span.clone()], field, meter)?;
-            stored.extend([id.0, vector.len() as u16].map(u16::to_le_bytes).as_flattened());
-            put_floats(&vector, &mut stored);
-            found.push((id, span, vector));
+            let spans = json::locate(whole, field)?;
+            json::check_count(self.schema, id, spans.len())?;
+            for span in spans {
+                let vector = json::read(&whole[span.clone()], field, meter)?;
+                stored.extend([id.0, vector.len() as u16].map(u16::to_le_bytes).as_flattened());
+                put_floats(&vector, &mut stored);
+                found.push((id, span, vector));
+            }
         }
         if found.is_empty() {
             return Ok(None);
@@ -236,10 +290,31 @@ impl<'a> VectorFields<'a> {
         let vectors = match old.filter(|old| old.filings.starts_with(&filings)) {
             Some(same) => self.carry(&lean, same, meter)?,
             None => {
-                for (field, span, vector) in found {
-                    let code = epochal_vectors::code(&vector);
-                    Filing { field, gap: span.start, cell: Cell::FIRST, code: &code }.put(&mut filings);
+                let mut hashes = each_vector(&stored).map(|(_, values)| model::Filing::hash_of(values));
+                for found in found.chunk_by(|a, b| a.0 == b.0) {
+                    let (field, _, first) = &found[0];
+                    let unfiled = |((_, span, _), hash): (&(_, Range<usize>, _), u64)| Filing {
+                        field: *field,
+                        gap: span.start,
+                        hash,
+                        cell: Cell::NONE,
+                        code: &[],
+                    };
+                    let mut own = Vec::from_iter(found.iter().zip(&mut hashes).map(unfiled));
+                    let earlier =
+                        Vec::from_iter(old.iter().flat_map(|old| old.filings()).filter(|it| it.field == *field));
+                    let code;
+                    if earlier.iter().map(|it| it.hash).eq(own.iter().map(|it| it.hash)) {
+                        own.iter_mut()
+                            .zip(earlier)
+                            .for_each(|(own, earlier)| *own = Filing { gap: own.gap, ..earlier });
+                    } else if !move_all(&mut own, given, Point::code_bytes(first.len())) {
+                        code = Point::new(first).code(None);
+                        own[0] = Filing { cell: Cell::FIRST, code: &code, ..own[0] };
+                    }
+                    own.iter().for_each(|filing| filing.put(&mut filings));
                 }
+                drop(hashes);
                 Vectors { seq, filings: filings.into(), unstored: Some(stored.into()) }
             }
         };
@@ -247,34 +322,45 @@ impl<'a> VectorFields<'a> {
     }
 }
 
-/// What `make` gives for the stored values that each of some versions has in a field, if it has any.
-fn map<T>(snapshot: &Snapshot, seqs: &[Seq], field: FieldId, mut make: impl FnMut(&[u8]) -> T) -> Vec<Option<T>> {
+/// What `make` gives for the stored vectors that each of some versions has in a field. It stops short once it has read [`FULL_BYTES`].
+fn map<T>(
+    snapshot: &Snapshot,
+    seqs: &[Seq],
+    field: FieldId,
+    mut make: impl FnMut(&mut dyn Iterator<Item = &[u8]>) -> Option<T>,
+) -> Vec<Option<T>> {
     /// So many are looked up together, so that their cache misses overlap.
     const AT_ONCE: usize = 32;
-    let (mut made, mut blob) = (Vec::with_capacity(seqs.len()), Vec::new());
+    let (mut made, mut blob, mut bytes) = (Vec::with_capacity(seqs.len()), Vec::new(), 0);
     for seqs in seqs.chunks(AT_ONCE) {
         let documents = snapshot.rows(seqs.iter().copied());
         let own = Vec::from_iter(documents.into_iter().map(|row| Stored::of(row?).vectors_seq));
         let mut rows = snapshot.vectors().map(|table| table.rows(own.iter().flatten().copied())).into_iter().flatten();
-        made.extend(own.into_iter().map(|seq| {
-            let row = seq.map(|seq| rows.next().flatten().unwrap_or_else(|| row_of(snapshot, seq)))?;
-            each_vector(read(row, &mut blob)).find(|(own, _)| *own == field).map(|(_, values)| make(values))
-        }));
+        for seq in own {
+            let row = seq.map(|seq| rows.next().flatten().unwrap_or_else(|| row_of(snapshot, seq)));
+            let stored = row.map_or(&[][..], |row| read(row, &mut blob));
+            made.push(make(&mut each_vector(stored).filter(|(own, _)| *own == field).map(|(_, values)| values)));
+            bytes += stored.len();
+            if bytes >= FULL_BYTES {
+                return made;
+            }
+        }
     }
     made
 }
 
-/// The [closeness](epochal_model::Space::closeness) of each of some versions' vectors to a target.
+/// The [closeness](epochal_model::Space::closeness) to a target of the nearest vector of each of the first of some versions.
 pub fn compare(snapshot: &Snapshot, seqs: &[Seq], target: &Target) -> Vec<Option<f64>> {
     let mut vector = Vec::new();
-    map(snapshot, seqs, target.field, |values| {
+    let mut closeness = |values: &[u8]| {
         vector.clear();
         vector.extend(floats(values));
         target.space.closeness(&target.vector, &vector)
-    })
+    };
+    map(snapshot, seqs, target.field, |own| own.map(&mut closeness).reduce(f64::max))
 }
 
-/// Each of some versions' vectors in a field, as it is [stored](epochal_vectors::floats).
+/// The vectors that each of the first of some versions has in a field, one after another and as they are [stored](floats).
 pub fn fetch(snapshot: &Snapshot, seqs: &[Seq], field: FieldId) -> Vec<Option<Bytes>> {
-    map(snapshot, seqs, field, Bytes::copy_from_slice)
+    map(snapshot, seqs, field, |own| Some(Vec::from_iter(own).concat()).filter(|all| !all.is_empty()).map(Bytes::from))
 }

@@ -2,8 +2,12 @@
 
 use crate::partition::{Partition, item, patch, put};
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::Action;
+use epochal_edits::codebook::revisions;
+use epochal_events::{Event, observe};
+use epochal_model::{Action, Cell, Epoch, Extras, FieldId, Filing, Filings, NewRevision, VectorExtras, codebook_id};
+use epochal_routes::messages::Item;
 use serde_json::{Value as Json, json};
+use std::rc::Rc;
 
 async fn gallery() -> Partition {
     let vector = |dimension: u16| json!({"type": "knn_vector", "dimension": dimension});
@@ -67,5 +71,79 @@ async fn rows_and_feeds_are_the_same_on_every_processor() {
     let mut partition = gallery().await;
     partition.apply(&[Vec::from_iter((0..50).map(|id| put(&id.to_string(), &listing(id))))]);
     let edits = vec![patch("1", json!({"price": 5})), put("2", &listing(99)), item("3", Action::Delete)];
-    assert_eq!(partition.apply(&[edits]).digest, 11_405_896_969_207_151_706);
+    assert_eq!(partition.apply(&[edits]).digest, 1_659_912_074_371_338_454);
+}
+
+fn with(extras: VectorExtras, item: Item) -> Item {
+    Item { extras: Some(Extras { vectors: Since(Some(extras.into())), ..Extras::default() }.into()), ..item }
+}
+
+/// They put the sketch `[1, 2, 3]` in a cell, and are valid for the next epoch.
+fn filings(partition: &Partition, cell: u32) -> Filings {
+    let code = Vec::from_iter([1.0_f32, 2.0, 3.0].into_iter().flat_map(f32::to_le_bytes));
+    let (field, hash) = (partition.index.schema.find("parts.sketch").unwrap().0, Filing::hash_of(&code));
+    let each = vec![Filing { field, hash, cell: Cell(cell), code: code.into() }];
+    Filings { index: partition.index.id, valid_until: partition.head.epoch.next(), each }
+}
+
+/// The cell that the one vector of a new version is in.
+fn cell_after(partition: &mut Partition, item: Item) -> u32 {
+    let filed = Rc::new(std::cell::Cell::new(None));
+    let seen = filed.clone();
+    let _observing = observe(move |event| {
+        if let Event::Filed { cell, .. } = event {
+            seen.set(Some(cell))
+        }
+    });
+    partition.apply(&[vec![item]]);
+    filed.get().unwrap()
+}
+
+#[tokio::test]
+async fn a_filing_counts_only_for_its_own_vector_and_index_and_while_its_lease_lasts() {
+    let mut partition = gallery().await;
+    let sketch = |last: u8| put("1", &json!({"parts": {"sketch": [1, 2, last]}}));
+    let spoilers: [fn(&mut Filings); 5] = [
+        |it| it.valid_until.0 -= 1,
+        |it| it.index.0 += 1,
+        |it| it.each[0].hash += 1,
+        |it| it.each[0].field.0 ^= 1,
+        |it| it.each[0].code.truncate(8),
+    ];
+    for spoil in spoilers {
+        for (before, write) in [(4, sketch(3)), (3, item("1", Action::Reissue))] {
+            assert_eq!(cell_after(&mut partition, sketch(before)), Cell::FIRST.0);
+            let mut spoilt = filings(&partition, 7);
+            spoil(&mut spoilt);
+            assert_eq!(cell_after(&mut partition, with(VectorExtras::Filings(spoilt), write)), Cell::FIRST.0);
+        }
+    }
+    partition.apply(&[vec![sketch(4)]]);
+    for (cell, write) in [(7, sketch(3)), (8, item("1", Action::Reissue))] {
+        let filings = VectorExtras::Filings(filings(&partition, cell));
+        assert_eq!(cell_after(&mut partition, with(filings, write)), cell);
+        for keeps_it in [patch("1", json!({"price": cell})), sketch(3), item("1", Action::Reissue)] {
+            assert_eq!(cell_after(&mut partition, keeps_it), cell);
+        }
+    }
+}
+
+#[tokio::test]
+async fn of_two_revisions_that_follow_the_same_only_one_is_taken_and_an_earlier_epoch_keeps_its_own() {
+    let mut partition = gallery().await;
+    let revise = |after: Option<u64>, kept: &[u64], text: &'static str| {
+        let revision = NewRevision { after, kept: kept.into(), encoded: text.into() };
+        with(VectorExtras::Revision(revision), item(&codebook_id(FieldId(0)), Action::Reissue))
+    };
+    let stored = |partition: &Partition, epoch| {
+        let snapshot = partition.store.snapshot(partition.index.id, Epoch(epoch)).unwrap();
+        let found = revisions(&snapshot, FieldId(0), 0, usize::MAX).some;
+        Vec::from_iter(found.into_iter().map(|it| String::from_utf8_lossy(&it.encoded).into_owned()))
+    };
+    partition.apply(&[vec![revise(None, &[], "first")], vec![revise(None, &[], "rival")]]);
+    let first = rows(&partition)[0];
+    partition.apply(&[vec![revise(None, &[], "late"), revise(Some(first), &[first], "second")]]);
+    let second = rows(&partition)[1];
+    partition.apply(&[vec![revise(Some(first), &[], "late"), revise(Some(second), &[first], "third")]]);
+    assert_eq!([1, 2, 3].map(|epoch| stored(&partition, epoch).join(" ")), ["first", "first second", "first third"]);
 }

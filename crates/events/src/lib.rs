@@ -39,6 +39,32 @@ pub enum Event<'a> {
         /// The document.
         id: &'a str,
     },
+    /// A partition has made a version of a document, one of whose vectors is in this cell.
+    Filed {
+        /// The name of its index.
+        index: &'a str,
+        /// The epoch that did it.
+        epoch: u64,
+        /// The document.
+        id: &'a str,
+        /// The new version.
+        seq: u64,
+        /// That of the vector among the version's.
+        place: usize,
+        /// The cell.
+        cell: u32,
+    },
+    /// A partition has taken a revision of a codebook.
+    Revised {
+        /// The name of its index.
+        index: &'a str,
+        /// The epoch that did it.
+        epoch: u64,
+        /// That of its row.
+        seq: u64,
+        /// The revision.
+        encoded: &'a [u8],
+    },
     /// A request to a group was answered by a second replica, after the first had kept silent.
     StepOverdue {
         /// The address of the node that asked.

@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 pub mod applier;
+mod codebooks;
 mod heat;
 mod jobs;
 mod lengths;
@@ -30,6 +31,7 @@ mod write;
 
 pub use admin::{PinPurpose, Remapped, Terms, UntoldPin};
 pub use admission::Work;
+pub use codebooks::CodebookState;
 pub use epochal_coordinator::{
     Adoption, Blueprint, FollowerOrder, Following, IndexBlueprint, Promotion, Replication, ReplicationChange,
     ReplicationEffect,
@@ -42,8 +44,8 @@ pub use epochal_coordinator::{
 pub use epochal_coordinator::{FormerIndex, RecentHistory, Revision};
 pub use epochal_routes::{Phase, Timing};
 pub use epochal_search::{
-    Frequency, PooledStatistics, Profile, Speller, Spelling, filled_places, is_decided_by_rows, matches_object,
-    occurrences, rank_objects, windows,
+    Frequency, PooledStatistics, Profile, Speller, Spelling, filled_places, has_vectors, is_decided_by_rows,
+    matches_object, occurrences, rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
 pub use read::timeline::{RoundTrips, SearchTimes, TimeSums};
@@ -91,6 +93,7 @@ struct Shared {
     queue: write::Queue,
     refused_openings: tokio::sync::Semaphore,
     lengths: Arc<lengths::Lengths>,
+    codebooks: codebooks::Codebooks,
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
@@ -127,6 +130,7 @@ impl Gateway {
             refused_openings: tokio::sync::Semaphore::new(admin::MAX_REFUSED_OPENINGS),
             queue: write::Queue::new(host.memory()),
             lengths: lengths::Lengths::start(rpc, name),
+            codebooks: Default::default(),
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),

@@ -65,7 +65,7 @@ impl Right {
             )
             | ("GET", None, ["_epochal", "status" | "fills"] | ["_epochal", "console", ..])
             | ("OPTIONS", None, [])
-            | ("GET", Some(_), ["_changes"])
+            | ("GET", Some(_), ["_changes" | "_codebooks"])
             | ("GET", None, ["_tasks"] | ["_tasks", _])
             | ("GET", _, ["_stats", ..] | ["_mapping", "field", _])
             | ("GET", None, ["_cluster", "stats" | "settings"] | ["_cat", "count" | "plugins", ..])

@@ -195,9 +195,8 @@ impl Indexer {
         for ((term, frequency), placed) in analysis.headed_terms().zip(&self.postings) {
             groups[usize::from(placed.group)].writer.posting(term, frequency, placed.is_inherited);
         }
-        for (term, code) in analysis.vector_codes() {
-            let Placed { field, group, .. } = self.postings[term];
-            groups[usize::from(group)].writer.attach(field, code);
+        for (place, term, code) in analysis.vector_codes() {
+            groups[usize::from(self.postings[place].group)].writer.attach(term.as_bytes(), code);
         }
         self.tell_of_texts(analysis);
         self.holders.iter().for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));

@@ -1,11 +1,15 @@
 //! Vectors, while sellers edit, nodes fail, and the partitions and groups change.
 
+mod cells;
 mod twin;
 
 use crate::bucket::Bucket;
 use crate::changes::shape;
 use crate::rig::{Rig, SECOND, for_seeds, text};
 use crate::sellers::{Sellers, reshape};
+use cells::Cells;
+use epochal_model::Standing;
+use epochal_sim::CellHistory;
 use epochal_vectors::Space;
 use futures::future::{join, join4};
 use serde_json::{Value as Json, json};
@@ -29,6 +33,8 @@ struct Shop<'a> {
     dimension: usize,
     space: (&'static str, Space),
     ids: usize,
+    /// See [`Question::is_nested`].
+    is_nested: bool,
     /// By their epochs and `_seq_no`s.
     edits: RefCell<BTreeMap<(u64, u64), (String, Edit)>>,
 }
@@ -39,7 +45,12 @@ fn number(json: &Json) -> u64 {
 
 impl<'a> Shop<'a> {
     async fn open(rig: &'a Rig<'a>, dimension: usize, ids: usize) -> Shop<'a> {
-        let shop = Shop { rig, dimension, space: Space::NAMES[rig.below(3)], ids, edits: RefCell::default() };
+        Shop::open_as(rig, dimension, ids, false).await
+    }
+
+    async fn open_as(rig: &'a Rig<'a>, dimension: usize, ids: usize, is_nested: bool) -> Shop<'a> {
+        let shop =
+            Shop { rig, dimension, space: Space::NAMES[rig.below(3)], ids, is_nested, edits: RefCell::default() };
         shop.create("shop").await;
         shop.write(Vec::from_iter((0..ids).map(|id| (id, Edit::Put(shop.listing(id).into()))))).await;
         shop
@@ -47,6 +58,8 @@ impl<'a> Shop<'a> {
 
     async fn create(&self, name: &str) {
         let picture = json!({"type": "knn_vector", "dimension": self.dimension, "space_type": self.space.0});
+        let picture =
+            if self.is_nested { json!({"type": "nested", "properties": {"detail": picture}}) } else { picture };
         let properties = json!({"picture": picture, "price": {"type": "long"}, "name": {"type": "keyword"}});
         let settings = json!({"knn": true, "number_of_shards": 4, "changes": "both"});
         self.rig
@@ -59,8 +72,13 @@ impl<'a> Shop<'a> {
         (0..self.dimension).map(|_| (2 * self.rig.below(8)) as f32 / 8.0 - 0.875).collect()
     }
 
+    fn picture(&self, vector: impl Fn() -> Vec<f32>) -> Json {
+        let object = |_| json!({"detail": (self.rig.below(8) > 0).then(&vector)});
+        if self.is_nested { (0..self.rig.below(6)).map(object).collect() } else { vector().into() }
+    }
+
     fn listing(&self, id: usize) -> Json {
-        let picture = (self.rig.below(20) > 0).then(|| self.vector());
+        let picture = (self.rig.below(20) > 0).then(|| self.picture(|| self.vector()));
         json!({"name": id.to_string(), "picture": picture, "price": self.rig.below(PRICES)})
     }
 
@@ -131,14 +149,24 @@ impl<'a> Shop<'a> {
         let form = [Form::Knn, Form::Knn, Form::Knn, Form::FilteredAfterwards, Form::KnnScore, Form::Painless];
         let max_price = [None, Some(rig.below(PRICES) as u64), Some(PRICES as u64 - 5)][rig.below(3)];
         let k = [1, 10, 50][rig.below(3)];
-        Question { form: form[rig.below(form.len())], space: self.space, vector: self.vector(), k, max_price }
+        let (form, is_nested) = (if self.is_nested { Form::Knn } else { form[rig.below(form.len())] }, self.is_nested);
+        Question { form, space: self.space, vector: self.vector(), k, max_price, is_nested }
     }
 
     /// The answer of any gateway, with its epoch.
     async fn ask(&self, path: &str, search: Json) -> (u64, Scores) {
         let answer = self.rig.must(&format!("POST {path}/_search"), search).await;
-        let scored = |hit: &Json| (text(&hit["_id"]), hit["sort"][0].as_f64().unwrap() as f32);
+        let scored =
+            |hit: &Json| (text(&hit["_id"]), hit["sort"][0].as_f64().or(hit["_score"].as_f64()).unwrap() as f32);
         (number(&answer["epoch"]), answer["hits"]["hits"].as_array().unwrap().iter().map(scored).collect())
+    }
+
+    fn assert_answers(&self, answers: Vec<((u64, Scores), Question)>) {
+        let history = CellHistory::of("shop");
+        for ((epoch, scores), question) in answers {
+            let expected = question.answer(&self.documents_at(epoch), &Cells::at(&history, epoch));
+            assert_eq!(scores, expected, "at epoch {epoch}: {question:?}");
+        }
     }
 
     /// Asserts that another index has the documents of an epoch, and finds them as the twin does.
@@ -148,11 +176,8 @@ impl<'a> Shop<'a> {
         let copy = Documents::from_iter(hits["hits"]["hits"].as_array().unwrap().iter().map(entry));
         assert!(copy.iter().map(|(id, (_, source))| (id, source)).eq(&self.sources_at(epoch)), "{name} differs");
         for question in (0..8).map(|_| self.question()) {
-            assert_eq!(
-                self.ask(&format!("/{name}"), question.search()).await.1,
-                question.answer(&copy),
-                "{question:?}"
-            );
+            let (epoch, scores) = self.ask(&format!("/{name}"), question.search()).await;
+            assert_eq!(scores, question.answer(&copy, &Cells::at(&CellHistory::of(name), epoch)), "{question:?}");
         }
     }
 }
@@ -176,9 +201,7 @@ async fn search_under_faults(rig: &Rig<'_>, dimension: usize) {
     };
     let [one, another] = [(); 2].map(|()| shop.edit_until_stopped(sellers));
     let ((), (), (), (answers, gotten)) = rig.under_faults(join4(one, another, reshape(rig, sellers), search)).await;
-    for ((epoch, scores), question) in answers {
-        assert_eq!(scores, question.answer(&shop.documents_at(epoch)), "at epoch {epoch}: {question:?}");
-    }
+    shop.assert_answers(answers);
     for got in gotten {
         let expected = shop.sources_at(number(&got["epoch"])).remove(&text(&got["_id"]));
         assert_eq!(got["_source"], *expected.unwrap_or_default());
@@ -199,6 +222,109 @@ fn every_answer_is_the_twins_with_codes_of_bytes() {
 #[test]
 fn every_answer_is_the_twins_with_codes_of_signs() {
     for_seeds(1, shape, async |rig| search_under_faults(rig, 260).await);
+}
+
+/// Waves of listings crowd around one vector after another, and the older ones are sold.
+async fn follow_fashions(shop: &Shop<'_>, sellers: &Sellers) {
+    const WAVE: usize = 120;
+    for wave in (0..).take_while(|_| !sellers.must_stop.get()) {
+        let (rig, fashion) = (shop.rig, shop.vector());
+        let fashionable = || {
+            let mut picture = shop.vector();
+            picture.iter_mut().zip(&fashion).filter(|_| rig.below(3) > 0).for_each(|(own, common)| *own = *common);
+            picture
+        };
+        let listing = |id: usize| {
+            Edit::Put(
+                json!({"name": id.to_string(), "picture": shop.picture(fashionable), "price": rig.below(PRICES)})
+                    .into(),
+            )
+        };
+        let ids = |wave: usize| shop.ids + WAVE * wave..shop.ids + WAVE * (wave + 1);
+        let sold = (wave >= 3).then(|| ids(wave - 3)).into_iter().flatten().map(|id| (id, Edit::Delete));
+        shop.write(ids(wave).map(|id| (id, listing(id))).chain(sold).collect()).await;
+        sleep(SECOND * rig.below(4000) as u32 / 1000).await;
+    }
+}
+
+#[test]
+fn the_codebook_follows_drift_and_every_plan_gives_the_twins_answer_and_no_pinned_one_changes() {
+    search_while_the_codebook_drifts(false);
+}
+
+#[test]
+fn so_it_does_for_the_vectors_of_nested_objects() {
+    search_while_the_codebook_drifts(true);
+}
+
+fn search_while_the_codebook_drifts(is_nested: bool) {
+    for_seeds(2, shape, async |rig| {
+        let (shop, sellers) =
+            (&Shop::open_as(rig, [5, 40, 260][rig.below(3)], 40, is_nested).await, &Sellers::default());
+        let search = async {
+            let (mut answers, mut pits) = (Vec::new(), Vec::new());
+            for turn in 0..100 {
+                sleep(SECOND * rig.below(1000) as u32 / 1000).await;
+                if turn % 25 == 0 {
+                    pits.push(rig.must("POST /shop/_search/point_in_time?keep_alive=1h", "").await["pit_id"].take());
+                }
+                let mut question = Question { form: Form::Knn, ..shop.question() };
+                question.max_price = question.max_price.map(|price| price >> rig.below(4));
+                if rig.below(5) == 0 {
+                    question.form = Form::Radial(question.score(&shop.vector()));
+                }
+                let (mut search, pit) = (question.search(), pits.get(rig.below(2 * pits.len())));
+                search.as_object_mut().unwrap().extend(pit.map(|pit| ("pit".into(), json!({"id": pit}))));
+                if matches!(question.form, Form::Knn) && rig.below(2) == 0 {
+                    search["sort"] = json!(["_score"]);
+                }
+                // Names have lists, and so other plans. Every listing has one that begins with a digit.
+                if let Some(filter) = search
+                    .pointer_mut(if is_nested {
+                        "/query/nested/query/knn/picture.detail/filter"
+                    } else {
+                        "/query/knn/picture/filter"
+                    })
+                    .filter(|it| it["range"].is_object() && rig.below(2) == 0)
+                {
+                    *filter = json!({"bool": {"filter": [filter.take(), {"range": {"name": {"gte": "0"}}}]}});
+                }
+                answers.push((shop.ask(if pit.is_some() { "" } else { "/shop" }, search).await, question));
+            }
+            sellers.must_stop.set(true);
+            answers
+        };
+        let work =
+            join4(shop.edit_until_stopped(sellers), follow_fashions(shop, sellers), reshape(rig, sellers), search);
+        shop.assert_answers(rig.under_faults(work).await.3);
+
+        let is_settled = async || {
+            let history = CellHistory::of("shop");
+            let (cells, documents) = (Cells::at(&history, u64::MAX), shop.documents_at(u64::MAX));
+            documents
+                .iter()
+                .all(|(id, (_, source))| twin::vectors_of(&source["picture"]).is_empty() || cells.is_settled(id))
+        };
+        rig.until("no vector waits to be moved", is_settled).await;
+        shop.assert_copy("shop", u64::MAX).await;
+
+        // The fashions may have left every region within its bounds. A clearance cannot.
+        let ids = shop.documents_at(u64::MAX).into_keys().map(|id| id.parse().unwrap());
+        shop.write(ids.map(|id| (id, Edit::Delete)).collect()).await;
+        let answers = RefCell::new(Vec::new());
+        let has_dropped = async || {
+            shop.write(vec![(0, Edit::Put(shop.listing(0).into()))]).await;
+            let question = Question { form: Form::Knn, ..shop.question() };
+            let answer = shop.ask("/shop", question.search()).await;
+            answers.borrow_mut().push((answer, question));
+            let revisions = Vec::from_iter(CellHistory::of("shop").revisions.into_values().map(|it| it.1));
+            let kept = revisions.last().unwrap().earlier.iter().flat_map(|it| &it.1);
+            let made: usize = revisions.iter().rev().skip(1).map(|revision| revision.regions.len()).sum();
+            kept.filter(|it| **it != Standing::Dropped).count() < made
+        };
+        rig.until("a region has been dropped", has_dropped).await;
+        shop.assert_answers(answers.take());
+    });
 }
 
 #[test]
@@ -223,10 +349,7 @@ fn both_halves_of_a_hybrid_read_one_epoch_and_its_pipeline_is_restored() {
             answers
         };
         let [one, another] = [(); 2].map(|()| shop.edit_until_stopped(sellers));
-        for ((epoch, scores), question) in rig.under_faults(join4(one, another, reshape(rig, sellers), search)).await.3
-        {
-            assert_eq!(scores, question.answer(&shop.documents_at(epoch)), "at epoch {epoch}: {question:?}");
-        }
+        shop.assert_answers(rig.under_faults(join4(one, another, reshape(rig, sellers), search)).await.3);
     });
 }
 

@@ -8,6 +8,7 @@ mod aggregation;
 mod analyzer;
 mod automaton;
 mod change_log;
+mod codebook;
 mod common_words;
 mod conversion;
 pub mod cost;
@@ -58,11 +59,12 @@ pub use analyzer::{
 };
 pub use automaton::Automaton;
 pub use change_log::{ChangePosition, ChangeSlice, DocumentChange, Recording};
+pub use codebook::{Filing, Filings, NewRevision, Revision, Standing, VectorExtras, codebook_id};
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use conversion::Conversion;
 pub use duration::read_duration;
 pub use epoch::{Epoch, EpochHead, Era, Filling, LogTime, Seq, WallTime};
-pub use epochal_vectors::Space;
+pub use epochal_vectors::{Cell, Space};
 pub use error::{Error, ErrorKind};
 pub use fill::{Fill, FillChange, FillPhase, FillToken, Reservations};
 pub use functions::{
@@ -106,7 +108,7 @@ pub use status::{
 pub use template::{IndexTemplate, TemplateKind};
 pub use term::Term;
 pub use variety::{MappingOptions, Variety, feature};
-pub use vector::{Cell, Nearest, Nearness, Target, VectorOptions};
+pub use vector::{Nearest, Nearness, Target, VectorOptions};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife,

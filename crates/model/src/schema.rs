@@ -225,6 +225,7 @@ impl FieldId {
     /// | text | one number: the length in words, in Lucene's one-byte code |
     /// | keyword with `doc_values` | the distinct strings, ascending |
     /// | keyword without | the number 0 |
+    /// | `knn_vector` | the [number](crate::Cell::number) of its cell |
     /// | any other | the values as [`number`] encodes them, ascending |
     ///
     /// A field with neither `indexed` nor `doc_values` is not covered.

@@ -1,7 +1,7 @@
 //! Vectors, and searches for the nearest ones.
 
 use crate::{Field, FieldId, FieldOption, IndexId, Query, Term, recursive};
-use epochal_vectors::{Estimator, Space};
+use epochal_vectors::{Cell, Estimator, Space};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -23,6 +23,16 @@ impl VectorOptions {
     pub const MAX_DIMENSION: u16 = 16_000;
 }
 
+impl crate::Schema {
+    /// The most vectors that one document's nested objects may have in a field.
+    pub const MAX_NESTED_VECTORS: usize = 1024;
+
+    /// Whether a field is of nested objects, so that a document may have several vectors in it.
+    pub fn is_nested(&self, field: FieldId) -> bool {
+        self.nested_around(&self.field(field).path).is_some()
+    }
+}
+
 impl Field {
     /// Its options, if it is a `knn_vector`.
     pub fn vector(&self) -> Option<&VectorOptions> {
@@ -30,26 +40,6 @@ impl Field {
             FieldOption::Vector(options) => Some(&options.0),
             _ => None,
         })
-    }
-}
-
-/// Some of a field's vectors. It is a term, whose postings have their [codes](epochal_vectors::code) attached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cell(pub u32);
-
-impl Cell {
-    /// The cell of every vector that no other has taken. Its codes depend on nothing but their vectors, so a partition can
-    /// make them.
-    pub const FIRST: Cell = Cell(0);
-
-    /// The value of its term.
-    pub fn name(self) -> String {
-        self.0.to_string()
-    }
-
-    /// Its term in a field.
-    pub fn term(self, field: FieldId) -> Term {
-        Term::new(field, self.name().as_bytes())
     }
 }
 
@@ -71,11 +61,20 @@ pub struct Nearest {
     pub target: Arc<Target>,
     /// How many.
     pub k: usize,
-    /// At least so many are compared exactly, if there are as many. It is not below `k`.
+    /// At least so many are compared exactly, if there are as many; and at least twice the neighbours that are looked for.
     pub min_compared: usize,
+    /// So many times the usual number of cells are read. It is at least 1.
+    pub breadth: f32,
+    /// If set, no neighbour has a lower score, and `k` is only the most that there may be.
+    pub min_score: Option<f32>,
     /// Among which.
     #[serde(deserialize_with = "recursive")]
     pub filter: Query,
+}
+
+impl Nearest {
+    /// As in OpenSearch.
+    pub const MAX_K: usize = 10_000;
 }
 
 /// An order by how near the codes in a field's postings allow their vectors to be.
@@ -85,6 +84,24 @@ pub struct Nearness {
     pub field: FieldId,
     /// The query.
     pub estimator: Estimator,
+    /// Those cells, ascending, each with the cosine that its [bounds](Estimator::append_bounds) go by.
+    pub cells: Vec<(Cell, f32)>,
+}
+
+impl Nearness {
+    /// That of the cell with this term.
+    pub fn cosine_of(&self, term: &Term) -> f32 {
+        let cell = term.field_and_value().and_then(|(_, name)| Cell::named(name));
+        let place = cell.and_then(|cell| self.cells.binary_search_by_key(&cell, |it| it.0).ok());
+        place.map_or(0.0, |place| self.cells[place].1)
+    }
+}
+
+impl Term {
+    /// That of a cell of a field's vectors.
+    pub fn cell(field: FieldId, cell: Cell) -> Term {
+        Term::new(field, cell.name().as_bytes())
+    }
 }
 
 impl IndexId {

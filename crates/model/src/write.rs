@@ -43,7 +43,8 @@ impl Write {
         let refusal = if let Action::Refuse(error) = &self.action { error.reason.len() } else { 0 };
         let extras = self.extras.as_ref().map_or(0, |extras| {
             let routing = extras.routing.as_ref().map_or(0, String::len);
-            size_of::<Extras>() + routing + extras.provenance.0.as_ref().map_or(0, Provenance::bytes)
+            let vectors = extras.vectors.0.as_ref().map_or(0, |it| it.bytes());
+            size_of::<Extras>() + routing + vectors + extras.provenance.0.as_ref().map_or(0, Provenance::bytes)
         });
         self.index.len() + self.id.as_ref().map_or(0, String::len) + refusal + extras
     }
@@ -83,6 +84,8 @@ pub struct Extras {
     pub is_guarded: Since<9, bool>,
     /// Set by the gateway if a new field depends on this write.
     pub prepaid: Since<9, Option<Box<Prepaid>>>,
+    /// Set by the gateway for an index with vectors.
+    pub vectors: Since<10, Option<Box<crate::VectorExtras>>>,
     /// Set for a copy, and only for its gateway.
     #[serde(skip)]
     pub fractions: Option<Arc<Fractions>>,

@@ -5,6 +5,7 @@
 
 mod cat;
 mod cluster;
+mod codebooks;
 mod console;
 mod counts;
 mod metrics;

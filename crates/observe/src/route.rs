@@ -1,7 +1,7 @@
 //! Which of these endpoints a route leads to.
 
 use crate::metrics::{self, Scope};
-use crate::{Census, Traffic, cat, cluster, console, nodes, stats};
+use crate::{Census, Traffic, cat, cluster, codebooks, console, nodes, stats};
 use epochal_api::names;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
@@ -45,6 +45,7 @@ impl<M: MoreEndpoints> MoreEndpoints for Observatory<M> {
             ("GET", index, ["_stats", metrics @ ..]) if metrics.len() < 2 => {
                 stats::of_indexes(request, index, metrics.first().copied(), census).boxed()
             }
+            ("GET", Some(index), ["_codebooks"]) => codebooks::describe(request, index).boxed(),
             ("GET", None, ["_nodes", "stats", ..]) => stats::of_nodes(request, "*", node_name).boxed(),
             ("GET", None, ["_nodes", names, "stats", ..]) => stats::of_nodes(request, names, node_name).boxed(),
             ("GET", None, ["_cluster", "stats"]) => stats::of_cluster(request, census).boxed(),

@@ -32,6 +32,7 @@ requests! {
     395 => ListOld -> Result<OldDocuments, Refusal>,
     396 => MeasureRows -> Result<Measurement, Refusal>,
     398 => FetchVectors -> Result<Vec<Option<Bytes>>, Refusal>,
+    389 => ReadRevisions -> Result<Revisions, Refusal>,
     399 => CompareVectors -> Result<Vec<Option<f64>>, Refusal>,
 }
 
@@ -239,13 +240,48 @@ pub struct LivingVersions {
     pub seqs: Vec<Seq>,
 }
 
-/// Asks how close the vector of each is to a target, if it has one. From cluster version 10.
+/// Asks how close the nearest vector of each is to a target, if it has one. The reply may stop short. From cluster version 10.
 #[derive(Serialize, Deserialize)]
 pub struct CompareVectors(pub LivingVersions, pub Arc<Target>);
 
-/// Asks for the vector that each has in a field, as it is stored. Likewise.
+/// Asks for the vectors that each has in a field, as they are stored. Likewise.
 #[derive(Serialize, Deserialize)]
 pub struct FetchVectors(pub LivingVersions, pub FieldId);
+
+/// Asks for the revisions that a field's codebook is made of at an epoch. Likewise.
+#[derive(Serialize, Deserialize)]
+pub struct ReadRevisions {
+    /// That of the codebook's id.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The field.
+    pub field: FieldId,
+    /// The first that is wanted.
+    pub from: Seq,
+}
+
+/// The answer to that.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Revisions {
+    /// The seq of the last, if there is any.
+    pub newest: Option<Seq>,
+    /// The first few of those that are wanted.
+    pub some: Vec<StoredRevision>,
+}
+
+/// One [`Revision`](epochal_model::Revision).
+#[derive(Serialize, Deserialize)]
+pub struct StoredRevision {
+    /// That of its row.
+    pub seq: Seq,
+    /// When it was written.
+    pub epoch: Epoch,
+    /// As it was sent.
+    pub encoded: Bytes,
+}
 
 /// Asks for a partition's documents as they are at an epoch, a page at a time.
 #[derive(Serialize, Deserialize)]

@@ -17,7 +17,7 @@
 //! Nor is an *attachment*, which is some bytes that a posting was given. Those of one list are equally long, and like codes they are
 //! padded to whole blocks in a long payload.
 
-use super::lines::Lines;
+use super::lines::{CONTENT_BYTES, Lines};
 use super::packing::CodeBits;
 use super::rows::Rows;
 use crate::column::ColumnKey;
@@ -27,7 +27,9 @@ pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 /// As many as there are marks. A segment has planes only up to the highest that is in use.
 const MAX_MARK_PLANES: usize = 32;
 /// The cache misses of attachments are started so many runs before they are read.
-const RUNS_AHEAD: usize = 8;
+const RUNS_AHEAD: usize = 16;
+/// Those of neighbours are read so many at a time. It divides a block.
+const PIECE: u32 = 32;
 
 /// What one list's payload has.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -195,12 +197,33 @@ impl Payload<'_> {
         };
         let start_of = |place: u32| stride.first_bit(place) / 8;
         let mut buffer = Vec::new();
+        let mut read = |first: u32, len: usize| {
+            let start = start_of(first);
+            each(&self.file.read_into(start..start + len * width, &mut buffer)[..len * width]);
+        };
+        if let [first, .., last] = *places
+            && (last - first) as usize + 1 == places.len()
+        {
+            // A piece stays in the nearest cache, and the start of the next is loaded while it is used.
+            let mut start = first;
+            while start <= last {
+                let end = (start + 1).next_multiple_of(PIECE).min(last + 1);
+                self.file.prefetch(
+                    start_of(end.min(last)),
+                    ((last + 1 - end).min(PIECE) as usize * width / CONTENT_BYTES).min(PIECE as usize),
+                );
+                read(start, (end - start) as usize);
+                start = end;
+            }
+            return;
+        }
         let runs = || places.chunk_by(|&a, &b| b == a + 1 && !(b as usize).is_multiple_of(BLOCK));
-        let mut ahead = runs().skip(RUNS_AHEAD);
+        let mut ahead = runs();
+        let prefetch = |run: &[u32]| self.file.prefetch(start_of(run[0]), 2);
+        ahead.by_ref().take(RUNS_AHEAD).for_each(prefetch);
         for run in runs() {
-            ahead.next().inspect(|later| self.file.prefetch(start_of(later[0]), 2));
-            let start = start_of(run[0]);
-            each(&self.file.read_into(start..start + run.len() * width, &mut buffer)[..run.len() * width]);
+            ahead.next().map(prefetch);
+            read(run[0], run.len());
         }
     }
 

@@ -86,19 +86,34 @@ impl Analysis {
         Ok(())
     }
 
-    /// Gives it the term of the cell that a field's vector is in, which no source tells, and the code for that posting.
-    pub fn add_cell(&mut self, field: FieldId, cell: epochal_model::Cell, code: &[u8]) {
-        let Findings { terms, vector_codes, keywords, .. } = &mut self.findings;
-        vector_codes.push((terms.count(field, &cell.name()), keywords.len()..keywords.len() + code.len()));
-        keywords.extend_from_slice(code);
+    /// Gives it the terms of the cells that a field's vectors are in, which no source tells, and the codes for those postings. The
+    /// field's column gets their numbers.
+    pub fn add_cells<'c>(&mut self, field: FieldId, each: impl Iterator<Item = (epochal_model::Cell, &'c [u8])>) {
+        let Findings { terms, vector_codes, keywords, cells, .. } = &mut self.findings;
+        let first = vector_codes.len();
+        for (cell, code) in each {
+            vector_codes.push((
+                terms.count(field, &cell.name()),
+                field,
+                cell,
+                keywords.len()..keywords.len() + code.len(),
+            ));
+            keywords.extend_from_slice(code);
+        }
+        vector_codes[first..].sort_unstable_by_key(|it| it.2.number());
+        let column = cells.partition_point(|it| it.0 < field)..cells.partition_point(|it| it.0 <= field);
+        cells.splice(column, vector_codes[first..].iter().map(|it| (field, Cell::Number(it.2.number().into()))));
         // Their gaps are alike, but the next version's vector may be in another cell.
         self.buffers.passed[usize::from(field.0)] = false;
     }
 
-    /// Those codes, each after the place of its cell among the [terms](Self::terms).
+    /// Those codes, each after the place of its cell among the [terms](Self::terms), and the term.
     #[inline]
-    pub fn vector_codes(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.findings.vector_codes.iter().map(|(term, code)| (*term, &self.findings.keywords[code.clone()]))
+    pub fn vector_codes(&self) -> impl Iterator<Item = (usize, Term, &[u8])> {
+        let Findings { vector_codes, keywords, .. } = &self.findings;
+        vector_codes
+            .iter()
+            .map(|(place, field, cell, code)| (*place, Term::cell(*field, *cell), &keywords[code.clone()]))
     }
 
     /// Whether a field was left out, because the next source has the same values.
@@ -276,7 +291,7 @@ struct Findings {
     /// By field, for indexed texts and keywords that have a value. An empty text is a value of length 0.
     lengths: Vec<Option<u32>>,
     cells: Vec<(FieldId, Cell)>,
-    vector_codes: Vec<(usize, Range<usize>)>,
+    vector_codes: Vec<(usize, FieldId, epochal_model::Cell, Range<usize>)>,
     /// The bytes of those, and of the keywords in `cells`.
     keywords: Vec<u8>,
     lower_cased: String,

@@ -332,7 +332,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
     })?;
 
     let variety = VARIETIES.iter().find(|(name, ..)| *name == type_name).map(|&(.., variety)| variety);
-    if variety.is_some_and(Variety::is_structured) && schema.nested_around(path).is_some() {
+    if variety.is_some_and(|it| it.is_structured() && it != Variety::Vector) && schema.nested_around(path).is_some() {
         return Err(invalid(format!("field [{name}] of type [{type_name}] is not supported in nested objects")));
     }
     let mut field = Field { path: path.into(), ..varieties::new_field(schema, name, kind, variety) };

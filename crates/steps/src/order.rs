@@ -174,8 +174,11 @@ impl<'a> TopHits<'a> {
                 .sort_by_cached_key(|hit| Reverse((key(hit, 0).unwrap_or(0), key(hit, 1).unwrap_or(hit.seq.into()))));
         }
         self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
-        let mut seen = HashSet::with_capacity(self.hits.len());
-        self.hits.retain(|hit| seen.insert(hit.seq));
+        // In an order by nearness, each posting is a hit of its own.
+        if !matches!(self.sort.first(), Some(SortKey { by: SortBy::Nearness(_), .. })) {
+            let mut seen = HashSet::with_capacity(self.hits.len());
+            self.hits.retain(|hit| seen.insert(hit.seq));
+        }
         self.hits.truncate(self.depth);
         self.bytes = self.hits.iter().map(Hit::bytes).sum();
     }

@@ -44,6 +44,10 @@ impl Step {
                 squared(sweep.words.len() / 512 + sweep.drivers.len() / 128)
                     + squared(sweep.pass.lists.iter().map(|it| it.terms.len()).sum::<usize>() / 16)
             }
+            // So many cells take about a millisecond.
+            Request::Pass(pass) if matches!(pass.goal.sort.first(), Some(SortKey { by: SortBy::Nearness(_), .. })) => {
+                squared(self.0.terms().count() / 128) + squared(pass.lists.len() / 16)
+            }
             other => squared(other.terms().count() / 16),
         };
         let Some(pass) = self.0.pass() else { return of_terms };

@@ -39,6 +39,11 @@ impl Space {
         !matches!(self, Space::L1 | Space::LInf)
     }
 
+    /// That by which vectors are divided into cells. By their products, all would go to the longest centroid.
+    pub(crate) fn of_cells(self) -> Space {
+        if self == Space::Cosine { self } else { Space::L2 }
+    }
+
     /// Fails with the reason, unless a vector can be compared with those of a dimension.
     pub fn check(self, vector: &[f32], dimension: usize) -> Result<(), String> {
         if vector.len() != dimension {

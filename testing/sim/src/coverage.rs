@@ -37,7 +37,7 @@ macro_rules! landmarks {
                 match event {
                     $(Event::$event { .. } => Some(Landmark::$event),)*
                     Event::FileCopied(name) => name.starts_with("pin-").then_some(Landmark::PinCopied),
-                    Event::ScriptRan | Event::ScriptHeeded => None,
+                    Event::ScriptRan | Event::ScriptHeeded | Event::Filed { .. } | Event::Revised { .. } => None,
                 }
             }
         }
@@ -228,6 +228,7 @@ impl Observer {
     /// Listens for as long as the guards are held. With `print`, the log and the events go to standard output.
     pub fn start(world: &World, print: bool) -> (Observer, (Observing, DefaultGuard)) {
         COVERAGE.take();
+        crate::CellHistory::forget_all();
         let observer = Observer {
             world: world.clone(),
             cluster_version: Arc::default(),
@@ -264,6 +265,7 @@ impl Observer {
             Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX && !is_on_a_neighbour() => {
                 self.reissues.lock().insert(Reissue { epoch: Epoch(epoch), seq, id: id.into() });
             }
+            Event::Filed { .. } | Event::Revised { .. } if !is_on_a_neighbour() => crate::CellHistory::note(event),
             Event::StepOverdue { asker, replica } => self.overdue_steps.lock().push([asker.into(), replica.into()]),
             _ => {}
         }

@@ -15,6 +15,7 @@
 //! cargo run --release -p epochal-sim -- --seeds 17 --log
 //! ```
 
+mod cells;
 mod check;
 mod client;
 mod cluster;
@@ -39,6 +40,7 @@ mod timeline;
 mod upgrade;
 mod workload;
 
+pub use cells::CellHistory;
 pub use client::Client;
 pub use cluster::{Cluster, Condition, Imposed};
 pub use coverage::{Coverage, Landmark};

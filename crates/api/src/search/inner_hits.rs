@@ -13,12 +13,14 @@ use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
-use epochal_gateway::{Visible, matches_object, rank_objects};
+use epochal_gateway::{Visible, has_vectors, matches_object, rank_objects};
+use epochal_model::cost::CostMeter;
 use epochal_model::{Document, Nested, NestedId, Query, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
-use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested};
+use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested, vectors};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Side by side.
@@ -104,9 +106,12 @@ impl<'a> List<'a> {
         }
         let mut named = Vec::new();
         for (name, query) in &asked.named {
+            // The one object that a `knn` shows is its match.
+            let query = if has_vectors(query) { &Query::All } else { query };
             named.push((name.as_str(), rewrite_filter(searcher, asked.nested.path, query).await?));
         }
-        let nested = rewrite(searcher, asked.nested.clone()).await?;
+        let nested = asked.nested.clone();
+        let nested = if has_vectors(&nested.query) { nested } else { rewrite(searcher, nested).await? };
         let highlighter = body.highlight.clone().map(|it| Highlighter::parse(schema, &asked.nested.query, it, meter));
         Ok(List {
             asked,
@@ -167,7 +172,10 @@ impl Listing<'_> {
         let reader = self.searcher.reader;
         let meter = meter_of(reader);
         let work = objects.0.len().saturating_mul(list.scans);
-        let rank = || rank_objects(&list.nested, &list.plan.search, objects, meter.deadline.left());
+        let rank = || {
+            let nearest = self.nearest_object(&list.nested.query, objects).map(|query| Nested { query, ..list.nested });
+            rank_objects(nearest.as_ref().unwrap_or(&list.nested), &list.plan.search, objects, meter.deadline.left())
+        };
         let (found, page) = meter.in_turn(work, rank)??;
 
         // Filters, fields and highlights all go by whole paths, so each object is put under its own.
@@ -209,6 +217,31 @@ impl Listing<'_> {
         };
         meter.spend(hits.room())?;
         Ok(hits)
+    }
+
+    /// For a `knn`, a query that finds just the object with the nearest vector, among some and those inside them.
+    fn nearest_object(&self, query: &Query, objects: Objects<'_>) -> Option<Query> {
+        let (target, least) = match query {
+            Query::Boost(inner, factor) => {
+                return Some(Query::Boost(self.nearest_object(inner, objects)?.into(), *factor));
+            }
+            Query::Nearest(nearest) => (&nearest.target, nearest.min_score.unwrap_or(0.0)),
+            _ => return None,
+        };
+        let (schema, unlimited) = (&self.searcher.index.schema, CostMeter::unlimited());
+        let field = schema.field(target.field);
+        let path = schema.nested_around(&field.path);
+        let spans = Vec::from_iter(objects.iter().map(|object| &self.locations[object.number].span));
+        let score = |span: Range<usize>| {
+            spans.iter().find(|around| around.contains(&span.start))?;
+            let holds_it = |it: &Location| Some(it.path) == path && it.span.contains(&span.start);
+            let object = self.locations.iter().position(holds_it)? as u64;
+            let vector = vectors::read(&self.source[span], field, &unlimited).ok()?;
+            Some((object, target.space.score(target.space.closeness(&target.vector, &vector))))
+        };
+        let scores = vectors::locate(self.source, field).unwrap_or_default().into_iter().filter_map(score);
+        let best = scores.filter(|&(_, score)| score >= least).min_by(|a, b| b.1.total_cmp(&a.1));
+        Some(Query::Versions(best.into_iter().collect()))
     }
 
     /// The object has so many `bytes` in all.

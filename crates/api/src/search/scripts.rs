@@ -131,7 +131,8 @@ impl DocValues for Fetched<'_> {
 
     fn vector(&mut self, FieldId(place): FieldId) -> Option<&[f32]> {
         let field = self.fields.get(usize::from(place));
-        self.vector = field.and_then(|field| epochal_source::vectors::find(self.source, field)).unwrap_or_default();
+        self.vector =
+            field.and_then(|field| epochal_source::vectors::find(self.source, field).pop()).unwrap_or_default();
         Some(&self.vector)
     }
 

@@ -58,7 +58,7 @@ impl Compiler<'_> {
             self.pay_for_copy(&nested.query)?;
             self.parts.inner_hits.push(AskedHits { nested: nested.clone(), options, named, deeper });
         }
-        Ok(Query::Nested(Arc::new(nested)))
+        Ok(super::vectors::of_nested(&nested)?.unwrap_or_else(|| Query::Nested(Arc::new(nested))))
     }
 
     /// Whether a name could be that of a field of what is being searched: the documents, or some nested objects.

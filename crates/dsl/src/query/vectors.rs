@@ -3,16 +3,18 @@
 use super::Compiler;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_model::{Function, Nearest, Query, Space, Target};
+use epochal_model::{Function, Nearest, Nested, Query, Schema, Space, Target};
+use epochal_search::holds_throughout;
 use serde_json::Value as Json;
 use std::sync::Arc;
 
-/// As in OpenSearch.
-const MAX_K: u64 = 10_000;
+const MAX_K: u64 = Nearest::MAX_K as u64;
 const MAX_OVERSAMPLING: f64 = 100.0;
 /// At least so many vectors are compared exactly, and so many for each neighbour. Neither makes them more than [`MAX_K`].
 const MIN_COMPARED: u64 = 64;
 const OVERSAMPLING: f64 = 2.0;
+/// An `ef_search` above this has more cells read, in proportion.
+const USUAL_EF_SEARCH: u64 = 100;
 /// Each takes searches of its own, and so counts as so many clauses.
 const CLAUSES_FOR_A_VECTOR: usize = 64;
 /// A vector is held by the query, and by the requests that are under way.
@@ -21,26 +23,39 @@ const COPIES_OF_A_VECTOR: usize = 16;
 impl Compiler<'_> {
     pub(super) fn knn(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let vector = options.require("vector")?;
-        if let Some(radial) = ["min_score", "max_distance"].into_iter().find(|key| options.take(key).is_some()) {
-            return Err(Failure::illegal(format!(
-                "[{radial}] in a [knn] is not supported; give [k], and the search a [min_score]"
-            )));
-        }
-        let k = json::count("k", options.require("k")?)?;
-        if !(1..=MAX_K).contains(&k) {
+        let k = options.read("k", json::count)?;
+        let radius = [options.read("min_score", json::number)?, options.read("max_distance", json::number)?];
+        if usize::from(k.is_some()) + radius.iter().flatten().count() != 1 {
+            return Err(Failure::illegal("[knn] requires exactly one of k, distance or score to be set"));
+        } else if k.is_some_and(|k| !(1..=MAX_K).contains(&k)) {
             return Err(Failure::illegal(format!("[knn] requires [k] to be from 1 to {MAX_K}")));
         }
-        let min_compared = compared_for(k, options)? as usize;
+        let (min_compared, breadth) = effort_for(k.unwrap_or(0), options)?;
         options.allow("expand_nested_docs", false)?;
         let filter = options.take("filter").filter(|filter| !filter.is_null());
         let shown = self.parts.inner_hits.len();
-        let filter = filter.map_or(Ok(Query::All), |filter| self.inner(filter, false))?;
+        if let Some((path, filter)) = self.within.map(|it| self.schema.nested_path(it)).zip(filter.as_ref())
+            && names_inside(filter, path.split('.').next().unwrap_or(path), self.schema)
+        {
+            return Err(Failure::illegal(format!(
+                "the [filter] of a [knn] in [{path}] can name only the fields of the document, and not those of its objects"
+            )));
+        }
+        // It is of the documents, wherever their vectors are.
+        let within = self.within.take();
+        let filter = filter.map_or(Ok(Query::All), |filter| self.inner(filter, false));
+        self.within = within;
+        let filter = filter?;
         self.parts.inner_hits.truncate(shown);
         if options.read("ignore_unmapped", json::flag)? == Some(true) && self.schema.find(name).is_none() {
             return Ok(Query::None);
         }
         let target = self.target("knn", name, vector, None)?;
-        Ok(Query::Nearest(Nearest { target, k: k as usize, min_compared, filter }.into()))
+        if !self.is_in_scope(name) {
+            return Ok(Query::None);
+        }
+        let (k, min_score) = (k.unwrap_or(MAX_K) as usize, least_score(target.space, radius)?);
+        Ok(Query::Nearest(Nearest { target, k, min_compared, breadth, min_score, filter }.into()))
     }
 
     /// The function of a `script_score`, if its script is in the language `knn`.
@@ -56,13 +71,15 @@ impl Compiler<'_> {
         let mut params = Object::new("params", script.require("params")?)?;
         script.finish()?;
         let name = json::string("field", params.require("field")?)?;
+        if self.within.is_some() || !self.is_in_scope(&name) {
+            return Err(Failure::against_mapping("[knn_score] is not supported in nested objects; use a [knn]"));
+        }
         let space = json::choice("space_type", params.require("space_type")?, &Space::NAMES)?;
         let target = self.target("knn_score", &name, params.require("query_value")?, Some(space))?;
         params.finish().map(|()| Some(Function::Similarity(target)))
     }
 
     fn target(&mut self, query: &str, name: &str, vector: Json, space: Option<Space>) -> Result<Arc<Target>> {
-        self.require_documents(query)?;
         self.add_clauses(CLAUSES_FOR_A_VECTOR)?;
         let found = self.schema.find(name).and_then(|(id, field)| Some((id, field.vector()?)));
         let (field, options) =
@@ -77,8 +94,51 @@ impl Compiler<'_> {
     }
 }
 
-/// The options that buy recall in OpenSearch can only raise it here.
-fn compared_for(k: u64, options: &mut Object) -> Result<u64> {
+/// Whether a query has the name of some nested objects under a path, or of one of their fields.
+fn names_inside(query: &Json, top: &str, schema: &Schema) -> bool {
+    let is_inside =
+        |name: &str| name.split('.').next() == Some(top) && schema.nested_around(&format!("{name}.")).is_some();
+    match query {
+        Json::Array(parts) => parts.iter().any(|part| names_inside(part, top, schema)),
+        Json::Object(members) => members.iter().any(|(key, value)| {
+            let names =
+                value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().filter_map(Json::as_str);
+            let holds_names = ["path", "field", "fields", "default_field"].contains(&key.as_str());
+            is_inside(key) || holds_names && names.into_iter().any(is_inside) || names_inside(value, top, schema)
+        }),
+        _ => false,
+    }
+}
+
+/// What a `nested` query comes to if its inside has a `knn`: that one, which scores a document by its nearest object.
+pub(super) fn of_nested(nested: &Nested) -> Result<Option<Query>> {
+    let is_knn = |part: &Query| matches!(part, Query::Nearest(_));
+    let is_alone = holds_throughout(&nested.query, &|part| is_knn(part) || matches!(part, Query::Boost(..)));
+    match nested.score_mode {
+        _ if holds_throughout(&nested.query, &|part| !is_knn(part)) => Ok(None),
+        _ if !is_alone => {
+            Err(Failure::illegal("a [knn] must be all of the [query] of its [nested]; give it a [filter]"))
+        }
+        Some(_) => Ok(Some(nested.query.clone())),
+        None => Ok(Some(Query::Boost(nested.query.clone().into(), 0.0))),
+    }
+}
+
+/// The score that a `min_score` or a `max_distance` stands for. The distances are those of OpenSearch.
+fn least_score(space: Space, [min_score, max_distance]: [Option<f64>; 2]) -> Result<Option<f32>> {
+    match (min_score, max_distance) {
+        (Some(score), _) if score <= 0.0 => Err(Failure::illegal("[knn] requires minScore to be greater than 0")),
+        (Some(score), _) => Ok(Some(score as f32)),
+        (_, Some(distance)) if distance < 0.0 && space != Space::InnerProduct => {
+            Err(Failure::illegal("[knn] requires distance to be non-negative, unless the space type is [innerproduct]"))
+        }
+        (_, distance) => Ok(distance.map(|it| space.score(if space == Space::Cosine { 1.0 - it } else { -it }))),
+    }
+}
+
+/// How many vectors to compare at least, and how many times the usual cells to read. The options that buy recall in OpenSearch can
+/// only raise it here.
+fn effort_for(k: u64, options: &mut Object) -> Result<(usize, f32)> {
     let mut oversampling = OVERSAMPLING;
     if let Some(rescore) = options.take("rescore").filter(|rescore| json::as_flag(rescore).is_none()) {
         let mut rescore = Object::new("rescore", rescore)?;
@@ -89,12 +149,13 @@ fn compared_for(k: u64, options: &mut Object) -> Result<u64> {
         oversampling = oversampling.max(factor);
         rescore.finish()?;
     }
-    let mut least = MIN_COMPARED;
+    let mut ef_search = 0;
     if let Some(parameters) = options.take("method_parameters") {
         let mut parameters = Object::new("method_parameters", parameters)?;
-        least = least.max(parameters.read("ef_search", json::count)?.unwrap_or(0));
+        ef_search = parameters.read("ef_search", json::count)?.unwrap_or(0).min(MAX_K);
         parameters.read("nprobes", json::count)?;
         parameters.finish()?;
     }
-    Ok(least.max((k as f64 * oversampling).ceil() as u64).min(MAX_K))
+    let compared = MIN_COMPARED.max(ef_search).max((k as f64 * oversampling).ceil() as u64).min(MAX_K);
+    Ok((compared as usize, ef_search.max(USUAL_EF_SEARCH) as f32 / USUAL_EF_SEARCH as f32))
 }

@@ -9,6 +9,7 @@ mod browsers;
 mod by_query;
 mod catalog;
 mod closed;
+mod codebooks;
 mod completions;
 mod costly_writes;
 mod definitions;

@@ -57,6 +57,20 @@ fn a_filter_comes_first_inside_a_knn_or_an_alias_and_afterwards_beside_it() {
 }
 
 #[test]
+fn a_radial_search_finds_all_within_a_score_or_a_distance() {
+    for (space, score, distance, expected) in [
+        ("l2", 0.1, 9.0, &[("0", 1.0), ("2", 1.0 / 6.0), ("3", 0.1)][..]),
+        ("cosinesimil", 0.6, 0.5, &[("0", 1.0), ("1", 0.8)]),
+        ("innerproduct", 2.5, -1.5, &[("1", 4.0)]),
+    ] {
+        let (_server, client) = gallery(space);
+        for (option, value) in [("min_score", score), ("max_distance", distance)] {
+            assert_scores(&client, json!({"knn": {"picture": {"vector": [1, 0], option: value}}}), expected);
+        }
+    }
+}
+
+#[test]
 fn the_neighbours_are_matches_like_any_others() {
     let (_server, client) = gallery("l2");
     let search = |mut body: Value| {
@@ -150,13 +164,13 @@ fn what_is_not_supported_is_refused_by_name() {
             cause,
         );
     }
-    let parts = json!({"type": "nested", "properties": {"picture": {"type": "knn_vector", "dimension": 2}}});
-    let refusal = client.put("/shop/_mapping", json!({"properties": {"parts": parts}})).expect(400);
-    assert!(refusal.to_string().contains("nested"), "{refusal}");
     for (search, cause) in [
         (json!({"query": {"knn": {"price": {"vector": [1, 0], "k": 1}}}}), "not knn_vector type"),
         (json!({"query": knn(10_001)}), "from 1 to 10000"),
+        (json!({"query": {"knn": {"picture": {"vector": [1, 0], "k": 1, "min_score": 1}}}}), "exactly one"),
+        (json!({"query": {"knn": {"picture": {"vector": [1, 0], "max_distance": -1}}}}), "non-negative"),
         (json!({"query": {"term": {"picture": 1}}}), "[picture]"),
+        (json!({"aggs": {"cells": {"terms": {"field": "picture"}}}}), "holds vectors"),
         (json!({"sort": "picture"}), "holds vectors"),
     ] {
         let refusal = client.post("/shop/_search", search).expect(400);
@@ -193,4 +207,58 @@ fn a_document_that_is_older_than_its_field_is_found_once_it_is_written_again() {
     assert_scores(&client, knn(1), &[]);
     client.post("/shop/_update/old", json!({"doc": {"price": 2}})).ok();
     assert_scores(&client, knn(1), &[("old", 1.0)]);
+}
+
+#[test]
+fn a_document_is_as_near_as_the_nearest_of_its_nested_objects() {
+    let server = Server::start();
+    let client = server.client();
+    let picture = json!({"type": "knn_vector", "dimension": 2});
+    let parts = json!({"type": "nested", "properties": {"picture": picture, "name": {"type": "keyword"}}});
+    client.put("/shop", json!({"mappings": {"properties": {"parts": parts, "price": {"type": "long"}}}})).ok();
+    let part = |name: &str, picture: Value| json!({"name": name, "picture": picture});
+    let desk = json!({"parts": [part("leg", json!([4.0, 0.0])), part("screw", json!(null)), part("top", json!([1.0, 1.0]))], "price": 9});
+    client.put("/shop/_doc/desk", desk.clone()).ok();
+    client
+        .put(
+            "/shop/_doc/stool",
+            json!({"parts": [part("seat", json!([1, 2])), part("leg", json!([1, 3]))], "price": 2}),
+        )
+        .ok();
+    client.put("/shop/_doc/lamp", json!({"parts": part("shade", json!([-2, 0])), "price": 1})).ok();
+    let nested = |mut knn: Value| {
+        knn["vector"] = json!([1, 0]);
+        json!({"nested": {"path": "parts", "query": {"knn": {"parts.picture": knn}}}})
+    };
+    assert_scores(&client, nested(json!({"k": 3})), &[("desk", 0.5), ("stool", 0.2), ("lamp", 0.1)]);
+    assert_scores(&client, nested(json!({"min_score": 0.15})), &[("desk", 0.5), ("stool", 0.2)]);
+    assert_scores(&client, nested(json!({"k": 1, "filter": {"range": {"price": {"lt": 5}}}})), &[("stool", 0.2)]);
+    assert_scores(&client, json!({"knn": {"parts.picture": {"vector": [1, 0], "k": 3}}}), &[]);
+
+    let mut shown = nested(json!({"k": 1}));
+    shown["nested"]["inner_hits"] = json!({"_source": ["parts.name"]});
+    let answer = client.post("/shop/_search", json!({"query": shown})).ok();
+    let inner = &hits(&answer)[0]["inner_hits"]["parts"];
+    assert_eq!((&hits(&answer)[0]["_source"], hits(inner).len()), (&desk, 1));
+    let object = &hits(inner)[0];
+    assert_eq!(
+        [&object["_nested"]["offset"], &object["_source"], &object["_score"]],
+        [&json!(2), &json!({"name": "top"}), &json!(0.5)]
+    );
+
+    client.post("/shop/_update/desk", json!({"script": "ctx._source.parts.remove(2)"})).ok();
+    client.post("/shop/_update/stool", json!({"doc": {"price": 3}})).ok();
+    assert_scores(&client, nested(json!({"k": 1})), &[("stool", 0.2)]);
+
+    let beside = json!({"bool": {"must": nested(json!({"k": 1}))["nested"]["query"], "filter": {"term": {"parts.name": "leg"}}}});
+    for (query, cause) in [
+        (nested(json!({"k": 1, "filter": {"term": {"parts.name": "leg"}}})), "only the fields of the document"),
+        (nested(json!({"k": 1, "expand_nested_docs": true})), "expand_nested_docs"),
+        (json!({"nested": {"path": "parts", "query": beside}}), "must be all of the [query]"),
+    ] {
+        let refusal = client.post("/shop/_search", json!({"query": query})).expect(400);
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+    let refusal = client.put("/shop/_doc/pile", json!({"parts": vec![part("leg", json!([1, 1])); 1025]})).expect(400);
+    assert!(refusal.to_string().contains("at most 1024 vectors"), "{refusal}");
 }

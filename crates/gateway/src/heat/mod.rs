@@ -16,10 +16,10 @@ mod work;
 
 pub(crate) use work::{ReadWork, Work};
 
-use crate::{Gateway, deadline};
+use crate::{Gateway, codebooks, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, Field, IndexId, Term, WordHash};
-use futures::future::join3;
+use futures::future::join4;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -82,7 +82,7 @@ impl Gateway {
             tokio::select! {
                 biased;
                 () = until(false) => {}
-                _ = join3(watch::run(&self, &rates), sweep::run(&self, &rates), self.tend_sets()) => {}
+                _ = join4(watch::run(&self, &rates), sweep::run(&self, &rates), self.tend_sets(), codebooks::tend(&self)) => {}
             }
         }
     }

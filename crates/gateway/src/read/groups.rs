@@ -115,6 +115,10 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.gateway.work.count(self.index, group, term, postings);
     }
 
+    async fn codebook(&self, field: FieldId) -> Result<Arc<epochal_vectors::Codebook>, Error> {
+        Ok(self.reader.edition(self.index, field).await?.codebook.clone())
+    }
+
     async fn closeness(&self, hits: &[Hit], target: &Arc<Target>) -> Result<Vec<Option<f64>>, Error> {
         self.reader.compare_vectors(self.index, hits, target).await
     }

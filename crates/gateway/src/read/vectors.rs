@@ -1,19 +1,71 @@
-//! How a search gets at the vectors of some hits, which the partitions have.
+//! How a read gets at a field's codebook and its cells, and at the vectors of some hits, which the partitions have.
 
 use super::Reader;
+use super::groups::IndexAtEpoch;
+use crate::codebooks::Edition;
 use bytes::Bytes;
+use epochal_model::{Cell, Query, Search, Seq, Slot, SortBy, SortKey, Value};
 use epochal_model::{Error, ErrorKind, FieldId, Hit, Index, PartitionId, ReplicaSet, Target};
 use epochal_platform::rpc::Request;
 use epochal_routes::messages::{CompareVectors, FetchVectors, LivingVersions, Refusal};
 use epochal_routes::{Hedge, Phase};
 use futures::future::try_join_all;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::atomic::Ordering::Relaxed;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-/// One request has a partition read at most so many vectors, and so many bytes of them. That takes about a millisecond.
+/// One request has a partition read at most so many vectors. That takes about a millisecond.
 const MAX_VECTORS: usize = 512;
-const MAX_BYTES: usize = 1 << 20;
 
 impl Reader {
+    /// That of a field's codebook at its epoch.
+    pub(crate) async fn edition(&self, index: &Index, field: FieldId) -> Result<Arc<Edition>, Error> {
+        self.attempt.needs.partitions.store(true, Relaxed);
+        self.gateway.edition((index.id, field), self.epoch, self.partitions()?).await?.ok_or_else(|| self.outlive())
+    }
+
+    /// How many vectors each of some cells has. Like the next two, it takes no notice of a key or a restore, and is
+    /// not counted among the clients' searches.
+    pub(crate) async fn cell_lengths(&self, index: &Index, field: FieldId, cells: &[Cell]) -> Result<Vec<u64>, Error> {
+        let (groups, names) = (IndexAtEpoch::new(self, index, None), Vec::from_iter(cells.iter().map(|it| it.name())));
+        let (estimates, wanted) = (self.gateway.lengths.estimates(), epochal_search::Frequency::OfDocuments);
+        let lengths = Box::pin(epochal_search::frequencies(&groups, estimates, index, field, &names, wanted)).await;
+        self.attempt.timeline.discard();
+        lengths
+    }
+
+    /// The newest versions below a seq that have a vector in some cells, and are in some slots.
+    pub(crate) async fn members(
+        &self,
+        index: &Index,
+        field: FieldId,
+        (cells, slots): (&[Cell], RangeInclusive<u8>),
+        below: Seq,
+        size: usize,
+    ) -> Result<Vec<Hit>, Error> {
+        let cells = Query::Terms(field, cells.iter().map(|cell| cell.name()).collect());
+        let filter = vec![cells, Query::Slots(Slot(*slots.start()), Slot(*slots.end()))];
+        let search = Search {
+            query: Query::Bool(epochal_model::Bool { filter, ..Default::default() }),
+            sort: vec![SortKey::new(SortBy::Seq, true)],
+            after: i64::try_from(below).ok().map(|below| vec![Some(Value::Number(below))]),
+            from: 0,
+            size,
+            count_up_to: 0,
+            aggregations: Vec::new(),
+        };
+        let groups = IndexAtEpoch::new(self, index, None);
+        let found = Box::pin(epochal_search::search(&groups, self.gateway.lengths.estimates(), index, &search)).await;
+        self.attempt.timeline.discard();
+        Ok(found?.hits)
+    }
+
+    /// Those that each of some members of cells has, one after another.
+    pub(crate) async fn vectors_of(&self, index: &Index, hits: &[Hit], field: FieldId) -> Result<Vec<Vec<f32>>, Error> {
+        let floats = |stored: Option<Bytes>| Some(epochal_vectors::floats(&stored?).collect());
+        let vectors: Option<_> = self.fetch_vectors(index, hits, field).await?.into_iter().map(floats).collect();
+        vectors.ok_or_else(|| ErrorKind::Unavailable.because("a posting has no vector"))
+    }
+
     pub(super) async fn compare_vectors(
         &self,
         index: &Index,
@@ -39,24 +91,25 @@ impl Reader {
         request: impl Fn(LivingVersions) -> R,
     ) -> Result<Vec<Option<T>>, Error> {
         self.attempt.in_wave.lock().take();
-        // All the vectors of a document are read together.
-        let dimensions = index.schema.fields.iter().filter_map(|field| Some(usize::from(field.vector()?.dimension)));
-        let at_once = (MAX_BYTES / (size_of::<f32>() * dimensions.sum::<usize>().max(1))).clamp(1, MAX_VECTORS);
-        let (at_once, partitions, request) = (self.gateway.host.limit(at_once).max(1), self.partitions()?, &request);
+        let (at_once, partitions, request) = (self.gateway.host.limit(MAX_VECTORS), self.partitions()?, &request);
         let mut shares = BTreeMap::<PartitionId, Vec<usize>>::new();
         for (place, hit) in hits.iter().enumerate() {
             shares.entry(partitions.partition_of(hit.slot)).or_default().push(place);
         }
         let asked = shares.into_iter().map(|(partition, places)| async move {
             let mut found = Vec::with_capacity(places.len());
-            for places in places.chunks(at_once) {
-                let seqs = places.iter().map(|&place| hits[place].seq).collect();
+            while found.len() < places.len() {
+                let seqs = Vec::from_iter(places[found.len()..].iter().take(at_once).map(|&place| hits[place].seq));
+                let fitting = 1..=seqs.len();
                 let request = request(LivingVersions { partition, index: index.id, epoch: self.epoch, seqs });
                 let _step = self.attempt.turn.step(1).await?;
-                found.extend(self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?);
+                let some = self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
+                if !fitting.contains(&some.len()) {
+                    return Err(ErrorKind::Unavailable.because("a partition has not told of each vector"));
+                }
+                found.extend(some);
             }
-            let misfit = || ErrorKind::Unavailable.because("a partition has not told of each vector");
-            if found.len() == places.len() { Ok(places.into_iter().zip(found)) } else { Err(misfit()) }
+            Ok(places.into_iter().zip(found))
         });
         let asked = self.attempt.timeline.during(Phase::Fetch, try_join_all(Vec::from_iter(asked)));
         let mut all = vec![None; hits.len()];

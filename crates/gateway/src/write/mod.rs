@@ -28,6 +28,7 @@ mod trial;
 
 pub(crate) use gathering::start_forming_batches;
 pub use instalments::LargeBulk;
+pub(crate) use targets::Stretch;
 
 use crate::admin::outcome_unknown;
 use crate::admission::{Ticket, Work};
@@ -264,7 +265,7 @@ impl Gateway {
     async fn attempt(
         &self,
         account: &Account,
-        writes: Vec<Write>,
+        mut writes: Vec<Write>,
         keyed: Option<Keyed>,
         which_try: Try,
         timeout: Duration,
@@ -301,7 +302,8 @@ impl Gateway {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
-        account.charge((1 + self.copies()) * by_name::added_bytes(&writes, &targets))?;
+        let filings = self.0.file_vectors(&mut writes, &targets.by_name, deadline).await;
+        account.charge((1 + self.copies()) * (filings + by_name::added_bytes(&writes, &targets)))?;
         let mut turn = None;
         if targets.estimate.is_amplified() && which_try.is_first() {
             // Those that wait here are no sign of an overload.

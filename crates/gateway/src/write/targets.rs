@@ -359,7 +359,7 @@ fn may_go_to_a_mirror(write: &Write) -> bool {
 
 /// The work that a request has done since it last let other tasks run.
 #[derive(Default)]
-pub(super) struct Stretch(usize);
+pub(crate) struct Stretch(usize);
 
 impl Stretch {
     /// Counts a write's work, and tells whether others have had a turn.

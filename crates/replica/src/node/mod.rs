@@ -119,6 +119,7 @@ impl Replicas {
             self,
             |this, r: FetchVectors| async move { this.partition(r.0.partition)?.fetch_vectors(r).await },
         );
+        rpc.serve_with(self, |this, r: ReadRevisions| async move { this.partition(r.partition)?.revisions(r).await });
         rpc.serve_with(self, |this, r: ReadChanges| async move { this.partition(r.partition)?.read_changes(r).await });
         rpc.serve_with(self, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
         rpc.serve_with(

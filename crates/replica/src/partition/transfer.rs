@@ -90,7 +90,9 @@ impl<'a> Packer<'a> {
         for (index, seqs) in &transfer.seqs {
             replica.read_latest(*index, |before| {
                 for (table, before) in tables(*index, before) {
-                    let rows = written(*index).filter_map(|id| Some((before.find(id.as_bytes())?, id)));
+                    // All the revisions of a codebook have its id.
+                    let rows_of = |id: &'id str| before.find_every(id.as_bytes()).into_iter().map(move |row| (row, id));
+                    let rows = written(*index).flat_map(rows_of);
                     let transferred = rows.filter(|(row, _)| row.seq() < seqs.start && !packer.has_expired(row));
                     let endangered = transferred.map(|(row, id)| (row.seq(), Slot::of(id))).collect();
                     packer.endangered.insert(table, endangered);

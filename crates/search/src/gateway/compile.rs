@@ -118,6 +118,7 @@ impl<G: Groups> Searcher<'_, G> {
             weights: weights.into_iter(),
             needs_weights: self.groups.pooled_statistics().is_some(),
             outer_boost: 1.0,
+            driven_by: if let SortBy::Nearness(it) = &search.sort[0].by { Some(it.field) } else { None },
         };
         let (compiled, Unknown { ranges, words }) = compiler(Vec::new(), Vec::new()).compile(search, is_scored)?;
         if ranges.is_empty() && words.is_empty() {
@@ -161,6 +162,8 @@ struct Compiler<'a> {
     /// The product of the boosts around the part at hand, back to the nearest filter. A `min_score` depends on it even
     /// when no score is wanted.
     outer_boost: f32,
+    /// See [`Compiled::driven_by`].
+    driven_by: Option<FieldId>,
 }
 
 /// What only the dictionaries can tell, in the order met.
@@ -190,7 +193,7 @@ impl Compiler<'_> {
                 is_scored,
                 is_exhaustive: is_exhaustive(search),
                 documents: 0,
-                driven_by: if let SortBy::Nearness(it) = &search.sort[0].by { Some(it.field) } else { None },
+                driven_by: self.driven_by,
                 lists: self.lists,
             },
             self.unknown,
@@ -484,6 +487,8 @@ impl Compiler<'_> {
         let field = field(self.index, id)?;
         if values.is_empty() {
             return Ok(Condition::FALSE);
+        } else if field.vector().is_some() {
+            return Ok(self.cells(id, values));
         }
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
         let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
@@ -498,6 +503,25 @@ impl Compiler<'_> {
         }
         values.sort_unstable();
         Ok(Condition::column(id.column(), Predicate::Keywords(values.into_iter().cloned().collect()), lists))
+    }
+
+    /// Each group's share of some cells is one list, in which they keep their order. They are too many to be estimated one by one.
+    fn cells(&mut self, id: FieldId, names: Vec<&String>) -> Condition {
+        let mut seen = foldhash::HashSet::default();
+        let terms = names.into_iter().filter(|&name| seen.insert(name)).map(|name| Term::new(id, name.as_bytes()));
+        let mut terms = Vec::from_iter(terms.map(|term| (Place::of(self.index, &term), term)));
+        terms.sort_by_key(|(place, _)| place.whole());
+        // A search by nearness is for postings, of which a document may have several.
+        let are_disjoint = !self.index.schema.is_nested(id) || self.driven_by == Some(id);
+        let first = ListId(self.lists.len() as u32);
+        self.lists.extend(terms.chunk_by(|a, b| a.0 == b.0).map(|together| CompiledList {
+            field: Some(id),
+            terms: together.iter().map(|(_, term)| term.clone()).collect(),
+            piece_of: are_disjoint.then_some(first),
+            estimate: Some(together.len() as u64 * u64::from(epochal_vectors::MIN_CELL_SIZE)),
+            ..CompiledList::without_terms(together[0].0.clone())
+        }));
+        Condition::in_any((first.0..self.lists.len() as u32).map(ListId))
     }
 
     fn term_range(&mut self, id: FieldId, from: &Bound<String>, to: &Bound<String>) -> Result<Condition, Error> {
@@ -600,7 +624,8 @@ fn check(index: &Index, search: &Search) -> Result<(), Error> {
     });
     for id in sorted.chain(search.aggregations.iter().filter_map(|aggregation| aggregation.field())) {
         let field = field(index, id)?;
-        if !field.doc_values {
+        // Only the search for neighbours can name the column of cells.
+        if !field.doc_values && field.vector().is_none() {
             let reason = format!("[{}] has no doc_values, so it cannot be sorted or aggregated on", field.name);
             return Err(ErrorKind::IllegalArgument.because(reason));
         }

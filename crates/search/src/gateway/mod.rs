@@ -49,6 +49,7 @@ use compile::Compiled;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use epochal_model::{ErrorKind, FieldId, Target};
+use epochal_vectors::Codebook;
 use execute::Outcome;
 use known_weights::KnownWeights;
 use rewrite::Setting;
@@ -66,6 +67,11 @@ pub trait Groups: Sized + Sync {
         hits: &[Hit],
         paths: &[String],
     ) -> impl Future<Output = Result<Vec<(Epoch, Bytes)>, Error>> + Send;
+
+    /// That of a field at the epoch.
+    fn codebook(&self, _: FieldId) -> impl Future<Output = Result<Arc<Codebook>, Error>> + Send {
+        std::future::ready(Ok(Arc::default()))
+    }
 
     /// The [closeness](epochal_model::Space::closeness) of each hit's vector to a target, if it has one.
     fn closeness(&self, _: &[Hit], _: &Arc<Target>) -> impl Future<Output = Result<Vec<Option<f64>>, Error>> + Send {

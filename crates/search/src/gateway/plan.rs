@@ -294,7 +294,10 @@ impl<'a> Plan<'a> {
     /// How many of the driver's postings take about as long as a range should. `None` if nearly all will be skipped.
     fn range_postings(&self, driver: ListId, has_probes: bool, condition: &Condition, count_limit: u64) -> Option<u32> {
         let counted = self.limits.range_postings;
-        if condition.possible_seqs().is_some() {
+        // Each range would have to find all the lists of its cells again.
+        if condition.possible_seqs().is_some()
+            || self.query.driven_by.is_some() && self.query.list(driver).terms.len() > 1
+        {
             None
         } else if has_probes && self.query.list(driver).signed_text.is_none() {
             Some(counted.div_ceil(MATCHES_PER_CANDIDATE))

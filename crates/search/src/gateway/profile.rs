@@ -73,6 +73,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         Ok(answer)
     }
 
+    async fn codebook(&self, field: FieldId) -> Result<Arc<epochal_vectors::Codebook>, Error> {
+        self.groups.codebook(field).await
+    }
+
     async fn closeness(&self, hits: &[Hit], target: &Arc<Target>) -> Result<Vec<Option<f64>>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
         self.groups.closeness(hits, target).await

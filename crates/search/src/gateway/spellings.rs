@@ -54,7 +54,7 @@ impl<G: Groups> Searcher<'_, G> {
         words: &[String],
         wanted: Frequency,
     ) -> Result<Vec<u64>, Error> {
-        let is_nested = self.is_nested(field);
+        let is_nested = self.is_nested(field) && self.index.schema.field(field).vector().is_none();
         let counts_repeats =
             wanted == Frequency::OfOccurrences && self.index.schema.field(field).kind == FieldKind::Text;
         if counts_repeats && is_nested {

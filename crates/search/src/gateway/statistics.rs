@@ -99,7 +99,8 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) fn remember(&self, query: &Compiled, statistics: &[ListStatistics]) -> Result<(), Error> {
         for ListStatistics { list, group, documents } in statistics {
             let list = query.lists.get(list.0 as usize).filter(|list| list.terms.len() == documents.len());
-            let terms = list.ok_or_else(|| unexpected(*group))?.terms.iter();
+            let list = list.ok_or_else(|| unexpected(*group))?;
+            let terms = list.terms.iter().filter(|_| list.field.is_none() || list.field != query.driven_by);
             terms.zip(documents).for_each(|(term, &count)| self.estimates.set(self.index.id, *group, term, count));
         }
         Ok(())

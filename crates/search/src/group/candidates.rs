@@ -5,7 +5,7 @@ use super::window::DriverList;
 use crate::condition::ListId;
 use crate::order::NormalizedKey;
 use crate::step::List;
-use epochal_model::{ColumnId, Seq, SortMode};
+use epochal_model::{ColumnId, Seq, SortMode, Term};
 use epochal_store::{Frequency, Masks, Numbers, Part, Postings, RowId};
 use std::sync::OnceLock;
 
@@ -13,6 +13,7 @@ use std::sync::OnceLock;
 pub struct Candidates<'a> {
     pub part: Part<'a>,
     pub postings: Postings<'a>,
+    pub term: &'a Term,
     /// Whether values lie beside those.
     pub is_covering: bool,
     /// Those of the pass.
@@ -63,6 +64,7 @@ impl<'a> Candidates<'a> {
         Candidates {
             part: list.sieve.part,
             postings: list.sieve.postings,
+            term: list.term,
             is_covering: list.is_covering,
             lists,
             places,

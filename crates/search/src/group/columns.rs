@@ -172,11 +172,9 @@ pub fn distances(of: &Candidates, sort: &DistanceSort) -> Vec<Option<i64>> {
 
 /// Each candidate's bound, as a sort value. They are postings of a cell.
 pub fn nearness(of: &Candidates, nearness: &Nearness) -> impl Iterator<Item = i64> + use<> {
-    let mut bounds = Vec::with_capacity(of.len());
-    of.postings.attachments(nearness.field, &of.places, |codes| nearness.estimator.append_bounds(codes, &mut bounds));
-    assert_eq!(bounds.len(), of.len(), "a cell drives the search");
-    epochal_store::count_values(of.len());
-    bounds.into_iter().map(number::from_f64)
+    let mut bounds = super::nearest::Bounds::default();
+    bounds.read(nearness, (of.term, nearness.cosine_of(of.term)), &of.postings, &of.places);
+    bounds.each.into_iter().map(number::from_f64)
 }
 
 pub fn pick<'a>(numbers: Numbers<'a>, mode: SortMode, of: &Candidates<'a>) -> Vec<Option<i64>> {

@@ -45,6 +45,12 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     let driver = pass.lists.iter().position(|list| list.id == pass.driver).ok_or_else(malformed)?;
     let by = pass.goal.sort.first().ok_or_else(malformed)?;
 
+    if matches!(by.by, SortBy::Nearness(_))
+        && let Some(reply) = Box::pin(super::nearest::answer(snapshot, pass, peers)).await?
+    {
+        return Ok(reply);
+    }
+
     let is_here = |list: &&List| list.id == pass.driver || list.measure && list.place.whole() == Some(group);
     let measure = |list: &List| dictionary::measure(snapshot, group, list.id, &list.terms);
     let statistics: Vec<ListStatistics> = pass.lists.iter().filter(is_here).map(measure).collect();
@@ -56,7 +62,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 
     let interpreters = peers.account().part();
     interpreters.charge(super::scripts::idle_bytes(pass))?;
-    let mut reader = ListReader::new(snapshot, &pass.lists[driver]);
+    let open = if matches!(by.by, SortBy::Nearness(_)) { ListReader::apart } else { ListReader::new };
+    let mut reader = open(snapshot, &pass.lists[driver]);
     let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
     Shortcut::CountFromDictionary.note_if(|| known_count.is_some());
     let tests = Tests::new(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));

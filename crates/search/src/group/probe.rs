@@ -21,6 +21,15 @@ pub struct ListReader<'a> {
 
 impl<'a> ListReader<'a> {
     pub fn new(snapshot: &'a Snapshot, list: &'a ProbedList) -> ListReader<'a> {
+        let mut reader = ListReader::apart(snapshot, list);
+        if list.terms.len() >= MIN_UNITED && !list.is_scored {
+            reader.postings = with_short_lists_united(snapshot, &reader.postings);
+        }
+        reader
+    }
+
+    /// One that unites no lists, so that their postings keep their attachments.
+    pub fn apart(snapshot: &'a Snapshot, list: &'a ProbedList) -> ListReader<'a> {
         let of_term = |term: &'a Term| {
             snapshot.postings(term.as_bytes()).filter_map(move |(part, postings)| Some((part, postings?, term)))
         };
@@ -29,9 +38,6 @@ impl<'a> ListReader<'a> {
             None => list.terms.iter().flat_map(of_term).collect(),
         };
         postings.sort_by_key(|(part, ..)| std::cmp::Reverse((part.seqs().start, part.id())));
-        if list.terms.len() >= MIN_UNITED && !list.is_scored {
-            postings = with_short_lists_united(snapshot, &postings);
-        }
         ListReader { is_scored: list.is_scored, postings }
     }
 

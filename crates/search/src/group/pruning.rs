@@ -12,7 +12,7 @@ use crate::score::Score;
 use crate::shortcut::Shortcut;
 use crate::step::Pass;
 use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
-use epochal_model::{ColumnId, Seq, SortBy, SortKey, number};
+use epochal_model::{ColumnId, Nearness, Seq, SortBy, SortKey, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK};
 use std::ops::{Range, RangeInclusive};
 
@@ -134,6 +134,8 @@ impl<'a> Pruner<'a> {
     ) -> Masks {
         if wanted.is_empty() {
             return wanted;
+        } else if let SortBy::Nearness(nearness) = &self.by.by {
+            return near_enough(nearness, list, least, wanted);
         }
         match (self.sorted_numbers(list.sieve.part), &mut self.scores) {
             (Some(numbers), _) => list.sieve.within(numbers, &self.interval(least), wanted).possible,
@@ -217,4 +219,13 @@ impl<'a> Pruner<'a> {
             _ => NormalizedKey::MAX,
         }
     }
+}
+
+/// The postings of a cell whose codes give a bound that is as high as a key.
+fn near_enough(nearness: &Nearness, list: &DriverList, least: NormalizedKey, wanted: Masks) -> Masks {
+    let Ok(least) = i64::try_from(least) else { return wanted };
+    let (mut places, mut bounds) = (Vec::with_capacity(wanted.len()), super::nearest::Bounds::default());
+    wanted.append_places(&mut places);
+    bounds.read(nearness, (list.term, nearness.cosine_of(list.term)), &list.sieve.postings, &places);
+    wanted.filter(bounds.each.into_iter().map(|bound| number::from_f64(bound) >= least))
 }

@@ -454,7 +454,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let (words, ordinal) = (self.companions(term), &mut self.scans.ordinal);
         let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
         Source {
-            list: DriverList { source: place, sieve, is_covering: postings.is_covering(), words },
+            list: DriverList { source: place, term, sieve, is_covering: postings.is_covering(), words },
             prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal),
             liveness: Liveness::new(self.snapshot),
             places: postings.places_in(&self.pass.seqs),

@@ -20,6 +20,7 @@ const MAX_TESTED_LISTS: usize = u64::BITS as usize;
 pub struct DriverList<'a> {
     /// Among the driver's postings.
     pub source: usize,
+    pub term: &'a Term,
     pub sieve: Sieve<'a>,
     /// Whether values lie beside the postings, so that its candidates seldom need their rows.
     pub is_covering: bool,

@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// Training on less than this is not worth its time or its codebook.
 const MIN_SAMPLE_BYTES: usize = 4 << 10;
+/// Blobs that would shrink by a smaller share are left as they are. Vectors are such, and take five times as long to read otherwise.
+const MIN_SAVING: f64 = 0.25;
 /// No new codebook is trained until the usual one stores this share more than it did at first, or samples have doubled.
 const MAX_DECAY: f64 = 0.04;
 /// A codebook flatters the blobs that it was trained on, so one in so many is held out to judge it.
@@ -47,7 +49,7 @@ impl BlobWriter {
         };
 
         let mut best = BlobWriter::default();
-        let mut lowest_cost = plain_bytes;
+        let mut lowest_cost = plain_bytes * (1.0 - MIN_SAVING);
         if sample_bytes < MIN_SAMPLE_BYTES {
             return best;
         }

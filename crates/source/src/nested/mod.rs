@@ -191,6 +191,7 @@ impl Recorder<'_> {
     fn parse(&self, field: &Field, text: &str) -> Result<Option<Value>, Error> {
         Ok(match field.kind {
             _ if !field.indexed && !field.doc_values => None,
+            _ if field.vector().is_some() => (text != "null").then_some(Value::Number(0)),
             FieldKind::Text => Some(self.analyze(field, text)?),
             FieldKind::Keyword if is_ignored(field, text) => None,
             FieldKind::Keyword => Some(Value::Keyword(match Analyzer::of_keywords(self.schema, field) {

@@ -8,7 +8,7 @@ use crate::document::unfit;
 use crate::excerpt;
 use crate::json::{Cursor, Scalar, Shape};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, ErrorKind, Field};
+use epochal_model::{Error, ErrorKind, Field, FieldId, Schema};
 use std::ops::Range;
 
 /// It is no vector, since none is empty.
@@ -17,8 +17,8 @@ pub const GAP: &str = "[]";
 const BYTE_COST: usize = 4;
 const DIMENSION_COST: usize = 40;
 
-/// Where a source has a field's value, unless that is missing or null. It may not notice if the source is broken.
-pub fn locate(source: &[u8], field: &Field) -> Result<Option<Range<usize>>, Error> {
+/// Where a source has a field's values that are not null. It may not notice if the source is broken.
+pub fn locate(source: &[u8], field: &Field) -> Result<Vec<Range<usize>>, Error> {
     fn find(cursor: &mut Cursor, rest: &str, found: &mut Vec<Range<usize>>) -> Result<(), Error> {
         match cursor.shape() {
             Shape::Scalar => cursor.scalar().map(drop),
@@ -36,7 +36,19 @@ pub fn locate(source: &[u8], field: &Field) -> Result<Option<Range<usize>>, Erro
     }
     let mut found = Vec::new();
     find(&mut Cursor::at_object(source)?, &field.path, &mut found)?;
-    if found.len() > 1 { Err(unfit(field, "a document may have only one vector in it")) } else { Ok(found.pop()) }
+    Ok(found)
+}
+
+/// Refuses a document that has so many vectors in a field, unless it may.
+pub fn check_count(schema: &Schema, id: FieldId, vectors: usize) -> Result<(), Error> {
+    let reason = match vectors {
+        2.. if !schema.is_nested(id) => {
+            "a document may have only one vector in it, unless its objects are [nested]".into()
+        }
+        ..=Schema::MAX_NESTED_VECTORS => return Ok(()),
+        _ => format!("a document may have at most {} vectors in it", Schema::MAX_NESTED_VECTORS),
+    };
+    Err(unfit(schema.field(id), &reason))
 }
 
 /// The vector that a field's value stands for. The error names the field.
@@ -50,6 +62,9 @@ pub(crate) fn parse(json: &str, field: &Field, meter: &CostMeter) -> Result<Vec<
     let options = field.vector().expect("it is a field of vectors");
     let (dimension, bad) = (usize::from(options.dimension), |reason| ErrorKind::BadDocument.because(reason));
     meter.charge(BYTE_COST * json.len() + DIMENSION_COST * dimension.min(json.len()))?;
+    if let Some(vector) = parse_numbers(json, dimension) {
+        return options.space.check(&vector, dimension).map(|()| vector).map_err(bad);
+    }
     let mut cursor = Cursor::at_value(json);
     if cursor.shape() != Shape::Array {
         return Err(bad(format!("a vector must be an array of numbers, not [{}]", excerpt(json))));
@@ -71,9 +86,30 @@ pub(crate) fn parse(json: &str, field: &Field, meter: &CostMeter) -> Result<Vec<
     Ok(vector)
 }
 
-/// The vector that a source with all of its vectors has in a field.
-pub fn find(source: &[u8], field: &Field) -> Option<Vec<f32>> {
-    read(&source[locate(source, field).ok()??], field, &CostMeter::unlimited()).ok()
+/// What nearly every vector is: an array of nothing but numbers. It takes a third of the time that a [`Cursor`] does.
+fn parse_numbers(json: &str, dimension: usize) -> Option<Vec<f32>> {
+    let inside = json.strip_prefix('[')?.strip_suffix(']')?;
+    let (mut vector, mut start) = (Vec::with_capacity(dimension.min(json.len())), 0);
+    for end in memchr::memchr_iter(b',', inside.as_bytes()).chain([inside.len()]) {
+        let number = &inside[std::mem::replace(&mut start, end + 1)..end];
+        let number = number.strip_prefix(' ').unwrap_or(number);
+        // Rust takes some spellings that JSON does not, such as `01`, `1.` and `inf`.
+        let unsigned = &number.as_bytes()[usize::from(number.starts_with('-'))..];
+        let whole = unsigned.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let has_fraction =
+            unsigned.get(whole) != Some(&b'.') || unsigned.get(whole + 1).is_some_and(u8::is_ascii_digit);
+        let is_json = has_fraction && (whole == 1 || whole > 1 && unsigned[0] != b'0');
+        vector.push(number.parse().ok().filter(|_| is_json)?);
+    }
+    Some(vector)
+}
+
+/// The vectors that a source with all of its vectors has in a field. There are none if any is bad, or they are too many.
+pub fn find(source: &[u8], field: &Field) -> Vec<Vec<f32>> {
+    let spans =
+        locate(source, field).ok().filter(|spans| spans.len() <= Schema::MAX_NESTED_VECTORS).unwrap_or_default();
+    let read = |span: Range<usize>| read(&source[span], field, &CostMeter::unlimited()).ok();
+    spans.into_iter().map(read).collect::<Option<_>>().unwrap_or_default()
 }
 
 /// Appends a vector as JSON. Each value has the fewest digits that are read as the same float.
@@ -99,4 +135,18 @@ pub fn has_key(object: &[u8], holds: impl Fn(&str) -> bool) -> bool {
     };
     let walked = Cursor::at_object(object).and_then(|mut it| it.object(|cursor, key| member(cursor, &key.decode())));
     has || walked.is_err()
+}
+
+#[test]
+fn the_quick_parser_takes_only_what_json_does_and_reads_it_alike() {
+    let pieces = ["", "0", "7", "-", "+", ".", "e", "E", " ", ",", "inf"];
+    for number in 0..pieces.len().pow(5) {
+        let inside = String::from_iter((0..5).map(|place| pieces[number / pieces.len().pow(place) % pieces.len()]));
+        let json = format!("[{inside}]");
+        let Some(quick) = parse_numbers(&json, 2).filter(|it| it.iter().all(|value| value.is_finite())) else {
+            continue;
+        };
+        assert_eq!(serde_json::from_str::<Vec<f32>>(&json).ok(), Some(quick), "{json}");
+    }
+    assert_eq!(parse_numbers("[-0.25, 10,3e-2]", 3), Some(vec![-0.25, 10.0, 0.03]));
 }

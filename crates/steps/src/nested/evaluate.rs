@@ -145,12 +145,14 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::FunctionScore(scored) => return with_functions(scored, object),
         Query::Nested(nested) => return score_of_parent(nested, object.children),
         Query::None => false,
+        // Only inner hits have this, with the numbers of objects for its seqs.
+        Query::Versions(scores) => return scores.iter().find(|it| it.0 == object.number as u64).map(|it| it.1.into()),
         // These have been rewritten.
         Query::Term(..) | Query::Synonyms(..) | Query::Blended(..) => false,
         Query::Phrase(..) | Query::LoosePhrase(_) | Query::PhrasePrefix(_) | Query::Delegated(_) => false,
         Query::Nearest(_) => false,
         // These cannot be asked of an object.
-        Query::Ids(_) | Query::Script(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
+        Query::Ids(_) | Query::Script(_) | Query::PhraseBound(_) => false,
         Query::WithoutPositions | Query::Surveyed(_) | Query::Slots(..) => false,
     };
     matches.then_some(1.0)

@@ -16,7 +16,7 @@
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
 //! texts    = count length* bytes                                see `companions`; from [`WITH_TEXTS`] on
-//! attached = field bytes-of-each seqs(the rows) bytes            from cluster version 10
+//! attached = field bytes-of-each seqs(the rows) tag:u32* bytes   from cluster version 10
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
@@ -30,7 +30,7 @@ mod striped;
 mod terms;
 mod varints;
 
-pub use attachments::FieldAttachments;
+pub use attachments::{FieldAttachments, tag_of};
 use epochal_segment::companions::TextChanges;
 pub use striped::STRIPES;
 pub use terms::{Posting, TermChanges};
@@ -137,11 +137,11 @@ impl ChangeWriter {
         bytes.len()
     }
 
-    /// Gives some bytes to the row's posting in a field, for [`Postings::attachments`](crate::Postings::attachments). All of
-    /// the field's postings must get equally many, and none a signature or companions.
-    pub fn attach(&mut self, field: FieldId, bytes: &[u8]) {
+    /// Gives some bytes to the row's posting of a term, for [`Postings::attachments`](crate::Postings::attachments). All of
+    /// its field's postings must get equally many, and none a signature or companions.
+    pub fn attach(&mut self, term: &[u8], bytes: &[u8]) {
         let row = self.current();
-        attachments::add(&mut self.attachments, field, row.into(), bytes);
+        attachments::add(&mut self.attachments, term, row.into(), bytes);
     }
 
     /// Appends to the row's blob.

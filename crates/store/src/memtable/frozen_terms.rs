@@ -141,7 +141,7 @@ impl SourceTerms for FrozenTerms<'_> {
 
     #[inline]
     fn offer(&mut self, base: Seq, _: bool, list: &mut ListWriter<'_>) -> io::Result<()> {
-        let Entry { terms, term, signatures, host, attachments, .. } = self.batch[self.place];
+        let Entry { terms, term, text, signatures, host, attachments, .. } = self.batch[self.place];
         if let Some(numbered) = self.numbered.filter(|_| signatures.is_some()) {
             self.prefetch_words(numbered, base, list);
         }
@@ -158,7 +158,7 @@ impl SourceTerms for FrozenTerms<'_> {
             list.offer(base, &self.offsets[..block.len()], &self.frequencies)?;
             if let Some(attachments) = attachments {
                 let mut kept = Vec::new();
-                attachments.append(list.found.origins().map(|origin| self.offsets[origin]), &mut kept);
+                attachments.append(text, list.found.origins().map(|origin| self.offsets[origin]), &mut kept);
                 list.attach(&kept, attachments.each_bytes);
             }
 

@@ -2,7 +2,7 @@
 
 use super::{Numbers, Part};
 use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
-use epochal_model::{FieldId, Seq};
+use epochal_model::{Seq, Term};
 use epochal_segment::codec::{bisect, gallop, prefetch};
 use epochal_segment::column::Bounds;
 use epochal_segment::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
@@ -256,8 +256,8 @@ impl<'a> Postings<'a> {
     }
 
     /// Shows what some ascending places were [given](crate::ChangeWriter::attach), one after another and several at a time.
-    /// The list is of a term in this field.
-    pub fn attachments(&self, field: FieldId, places: &[u32], mut each: impl FnMut(&[u8])) {
+    /// The list is of this term.
+    pub fn attachments(&self, term: &[u8], places: &[u32], mut each: impl FnMut(&[u8])) {
         match self.of {
             Of::Segment(list) => list.payload().read_attachments(places, each),
             Of::United(_) => unreachable!("lists are not united if their attachments are wanted"),
@@ -267,7 +267,9 @@ impl<'a> Postings<'a> {
                 for seqs in seqs.chunks(BLOCK) {
                     bytes.clear();
                     let offsets = seqs.iter().map(|seq| (seq - self.base) as u32);
-                    memtable.read().attachments(field).inspect(|it| it.append(offsets, &mut bytes));
+                    Term::field_of(term).and_then(|field| {
+                        memtable.read().attachments(field).map(|it| it.append(term, offsets, &mut bytes))
+                    });
                     each(&bytes);
                 }
             }

@@ -17,9 +17,10 @@ fn attachment(seq: Seq, bytes: usize) -> Vec<u8> {
     (0..bytes).map(|_| rng.u8(..)).collect()
 }
 
-/// Some rows have none.
-fn cell_of(seq: Seq, field: FieldId) -> Option<u64> {
-    CELLS.into_iter().rfind(|cell| seq.is_multiple_of(*cell)).filter(|_| seq % 5 != field.0.into())
+/// Some rows have none, and some have several.
+fn cells_of(seq: Seq, field: FieldId) -> impl Iterator<Item = u64> {
+    let cells = CELLS.into_iter().rev().filter(move |cell| seq.is_multiple_of(*cell) && seq % 5 != field.0.into());
+    cells.take(1 + 2 * usize::from(field.0))
 }
 
 fn head(epoch: u64) -> EpochHead {
@@ -37,8 +38,11 @@ fn check(snapshot: &Snapshot, living: &BTreeSet<Seq>, rng: &mut Rng) {
                 let places = Vec::from_iter((0..postings.len() as u32).filter(|_| rng.u8(..period) == 0));
                 let (mut seqs, mut found, mut prices) = (Vec::new(), Vec::new(), Vec::new());
                 postings.append_seqs(&places, &mut seqs);
-                postings.attachments(field, &places, |run| found.extend_from_slice(run));
-                assert!(found == Vec::from_iter(seqs.iter().flat_map(|&seq| attachment(seq, bytes))), "{term:?}");
+                postings.attachments(term.as_bytes(), &places, |run| found.extend_from_slice(run));
+                assert!(
+                    found == Vec::from_iter(seqs.iter().flat_map(|&seq| attachment(seq + cell, bytes))),
+                    "{term:?}"
+                );
                 let alive = Vec::from_iter(places.iter().zip(&seqs).filter(|it| living.contains(it.1)));
                 let places = Vec::from_iter(alive.iter().map(|it| *it.0));
                 part.append_values(&postings, part.numbers(PRICE).unwrap(), &places, &mut prices);
@@ -46,7 +50,10 @@ fn check(snapshot: &Snapshot, living: &BTreeSet<Seq>, rng: &mut Rng) {
                 listed.extend(alive.into_iter().map(|it| *it.1));
             }
         }
-        assert!(listed.iter().eq(living.iter().filter(|&&seq| cell_of(seq, field) == Some(cell))), "{term:?}");
+        assert!(
+            listed.iter().eq(living.iter().filter(|&&seq| cells_of(seq, field).any(|own| own == cell))),
+            "{term:?}"
+        );
     }
 }
 
@@ -67,9 +74,11 @@ fn attachments_follow_their_postings_through_flushes_and_merges() {
                     changes.number(PRICE, seq as i64 % 977);
                     changes.term(Term::new(FieldId(2), &[seq as u8]).as_bytes(), 1);
                     for (field, bytes) in FIELDS {
-                        let Some(cell) = cell_of(seq, field) else { continue };
-                        changes.term(Term::new(field, &cell.to_be_bytes()).as_bytes(), 1);
-                        changes.attach(field, &attachment(seq, bytes));
+                        for cell in cells_of(seq, field) {
+                            let term = Term::new(field, &cell.to_be_bytes());
+                            changes.term(term.as_bytes(), 1);
+                            changes.attach(term.as_bytes(), &attachment(seq + cell, bytes));
+                        }
                     }
                     living.insert(seq);
                 }

@@ -6,6 +6,7 @@ use super::{BULK_ROOM, Draft, JSON_ROOM};
 
 const MAX_DIMENSION: usize = 16_000;
 const MAX_K: usize = 10_000;
+const MAX_OBJECTS: usize = 1024;
 /// Each counts as 64 of a search's 1,024 clauses.
 const MAX_IN_A_SEARCH: usize = 15;
 
@@ -18,23 +19,33 @@ pub fn story(dice: &mut Dice, index: &Index) -> Draft {
     let space = dice.pick(&["l2", "cosinesimil", "innerproduct"]);
     let field =
         |number| format!(r#""v{number}":{{"type":"knn_vector","dimension":{dimension},"space_type":"{space}"}}"#);
+    // Beside those fields, so many nested objects have a vector each.
+    let objects = dice.size("vector_objects", (MAX_DIMENSION / dimension / fields).min(MAX_OBJECTS));
     let definition =
         format!(r#"{{"mappings":{{"properties":{{{},"price":{{"type":"long"}}}}}}}}"#, list(fields, field));
 
+    let part = format!(r#""parts":{{"type":"nested","properties":{{{}}}}},"price""#, field(0));
+    let definition = definition.replace(r#""price""#, &part);
+
     // Those that are all the same cannot be told apart by their codes.
     let spread = dice.pick(&[1, 9]);
-    let documents = dice.size("documents", (BULK_ROOM / (fields * (2 * dimension + 10) + 50)).min(20_000));
+    let documents = dice.size("documents", (BULK_ROOM / ((fields + objects) * (2 * dimension + 12) + 60)).min(20_000));
     let vector = |dice: &mut Dice| format!("[{}]", list(dimension, |_| (1 + dice.below(spread)).to_string()));
     let stock = joined(documents, "", |id| {
         let vectors = list(fields, |number| format!(r#""v{number}":{}"#, vector(dice)));
-        format!("{{\"index\":{{\"_id\":{id}}}}}\n{{{vectors},\"price\":{id}}}\n")
+        let parts = list(objects, |_| format!(r#"{{"v0":{}}}"#, vector(dice)));
+        format!("{{\"index\":{{\"_id\":{id}}}}}\n{{{vectors},\"parts\":[{parts}],\"price\":{id}}}\n")
     });
 
     let (target, k) = (vector(dice), dice.size("k", MAX_K));
     let filter = dice.pick(&[r#"{"match_all":{}}"#, r#"{"range":{"price":{"gte":1}}}"#]);
     let scored = |script| format!(r#"{{"script_score":{{"query":{filter},"script":{script}}}}}"#);
-    let query = match dice.below(3) {
+    let query = match dice.below(5) {
         0 => format!(r#"{{"knn":{{"v0":{{"vector":{target},"k":{k},"filter":{filter}}}}}}}"#),
+        3 => format!(r#"{{"knn":{{"v0":{{"vector":{target},"min_score":1e-9,"filter":{filter}}}}}}}"#),
+        4 => format!(
+            r#"{{"nested":{{"path":"parts","query":{{"knn":{{"parts.v0":{{"vector":{target},"k":{k},"filter":{filter}}}}}}}}}}}"#
+        ),
         1 => scored(format!(
             r#"{{"lang":"knn","source":"knn_score","params":{{"field":"v0","query_value":{target},"space_type":"l1"}}}}"#
         )),

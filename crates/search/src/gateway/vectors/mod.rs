@@ -3,6 +3,7 @@
 //! A `knn` becomes the versions that are [nearest], and a function of vectors the [listed] values of the documents that
 //! it may be asked for. The rest of the search then runs as any other.
 
+mod candidates;
 mod listed;
 mod nearest;
 
@@ -60,6 +61,9 @@ pub(super) fn search<'a>(
     let is_by_score = crate::order::is_led_by_score(&search.sort) && search.after.is_none();
     let depth = is_by_score.then(|| search.from.saturating_add(search.size));
     let answer = async move {
+        if let Some(found) = searcher.answer_by_neighbours(search).await? {
+            return Ok(found);
+        }
         let mut search = search.clone();
         searcher
             .replace_vectors(&mut search.query, Surroundings { context: &[], boost: 1.0, is_scored, depth })

@@ -3,122 +3,180 @@
 //! The choice is approximate, but follows from the query and the epoch alone:
 //!
 //! 1. If a filter leaves at most [`MAX_EXHAUSTIVE`] vectors, all are compared exactly.
-//! 2. Otherwise those that it leaves are put in the order of the bounds that their codes give, and then of their `_seq_no`s.
+//! 2. Otherwise the [candidates](super::candidates) are those that it leaves in the closest cells. They are put in the order of the
+//!    bounds that their codes give, and then of their `_seq_no`s.
 //! 3. The first [`Nearest::min_compared`] are compared exactly.
 //! 4. So are the next ones whose bounds are above the k-th best so far, up to three times as many again. This is repeated until
 //!    there are none, or [`MAX_COMPARED`] have been.
 //!
 //! So vectors that their codes tell apart badly take more work, and are found all the same. No estimate of a list's length and no
 //! [limit](crate::Limits) has a say, since gateways could differ in those.
+//!
+//! In nested objects, each vector is a candidate, and its whole document is compared, by the nearest of them.
+//!
+//! A radial search is one for [`FIRST_RADIAL_K`] neighbours, and then for ten times as many, until one of them is outside the radius.
 
 use super::super::{Groups, Searcher};
-use super::all_of;
+use super::candidates::{Candidates, Wanted, bound_of, cell_of, seq_no_of};
+use super::has_vectors;
+use crate::order::{compare_hits, is_led_by_score, score_number};
 use epochal_model::{
-    Bool, Cell, Error, ErrorKind, Hit, Nearest, Nearness, Query, Search, Seq, SortBy, SortKey, Value, number,
+    Bool, Cell, Error, ErrorKind, Found, Hit, Nearest, Query, Search, Seq, SortBy, SortKey, Target, Total, Value,
 };
-use epochal_vectors::Estimator;
+use epochal_vectors::{Codebook, Point};
+use foldhash::HashSet;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// To compare so many takes about as long as a scan of fifty thousand codes.
+/// To compare so many takes about as long as a search without a filter does. With the tiny cells of a simulation, they are fewer.
 const MAX_EXHAUSTIVE: usize = 1024;
 const MAX_COMPARED: usize = 4096;
 const GROWTH: usize = 4;
-/// A candidate is held as a hit and with its score, and a neighbour is copied into the steps that are under way.
-const MEMORY_FOR_A_CANDIDATE: usize = 256;
+const FIRST_RADIAL_K: usize = 100;
+const RADIAL_GROWTH: usize = 10;
+/// A search for more neighbours than this reads more cells.
+const USUAL_K: f64 = 10.0;
+/// A neighbour is copied into the steps that are under way.
 const MEMORY_FOR_A_NEIGHBOUR: usize = 256;
+
+/// A vector that has been compared.
+struct Neighbour {
+    score: f32,
+    candidate: Hit,
+}
 
 /// The vectors that have been compared so far.
 struct Neighbours<'a> {
-    nearest: &'a Nearest,
+    target: &'a Arc<Target>,
+    k: usize,
+    /// How many candidates have been taken, and their versions.
     compared: usize,
-    /// The best k, each as the bits of its score, its `_seq_no` and its seq. The best is first.
-    best: Vec<(u32, i64, Seq)>,
+    seen: HashSet<Seq>,
+    /// The best k. The best is first.
+    best: Vec<Neighbour>,
 }
 
 impl Neighbours<'_> {
-    /// The hits' last sort values are their `_seq_no`s.
     async fn compare(&mut self, groups: &impl Groups, hits: &[Hit]) -> Result<(), Error> {
-        let Nearest { target, k, .. } = self.nearest;
-        for (hit, closeness) in hits.iter().zip(groups.closeness(hits, target).await?) {
+        let unseen = Vec::from_iter(hits.iter().filter(|hit| self.seen.insert(hit.seq)).cloned());
+        for (closeness, candidate) in groups.closeness(&unseen, self.target).await?.into_iter().zip(unseen) {
             let lost = || ErrorKind::Unavailable.because("a posting has no vector");
-            let score = target.space.score(closeness.ok_or_else(lost)?);
-            self.best.push((score.to_bits(), sort_value(hit, hit.sort.len() - 1), hit.seq));
+            self.best.push(Neighbour { score: self.target.space.score(closeness.ok_or_else(lost)?), candidate });
         }
         self.compared += hits.len();
-        self.best.sort_unstable_by_key(|&it| Reverse(it));
-        self.best.truncate(*k);
+        self.best.sort_unstable_by_key(|it| Reverse((it.score.to_bits(), seq_no_of(&it.candidate))));
+        self.best.truncate(self.k);
         Ok(())
     }
 
     /// Whether the bound that a hit is sorted by leaves it a chance.
     fn may_admit(&self, hit: &Hit) -> bool {
-        let bound = self.nearest.target.space.score(number::to_f64(sort_value(hit, 0)));
-        self.best.get(self.nearest.k - 1).is_none_or(|&(score, ..)| bound > f32::from_bits(score))
+        self.best.get(self.k - 1).is_none_or(|last| self.target.space.score(bound_of(hit)) > last.score)
     }
-}
-
-fn sort_value(hit: &Hit, place: usize) -> i64 {
-    if let Some(Some(Value::Number(number))) = hit.sort.get(place) { *number } else { 0 }
 }
 
 impl<G: Groups> Searcher<'_, G> {
     /// A query for just the neighbours, with their scores. The filter needs no vectors.
     pub(super) async fn find_nearest(&self, nearest: &Nearest) -> Result<Query, Error> {
-        let Nearest { target, min_compared, filter, .. } = nearest;
-        let cell = Query::Term(target.field, Cell::FIRST.name());
-        let search = |query: Query, sort: Vec<SortKey>, size: usize| Search {
-            query: all_of(vec![query, filter.clone()]),
-            sort,
-            after: None,
-            from: 0,
-            size,
-            count_up_to: 0,
-            aggregations: Vec::new(),
-        };
-        let account = self.groups.account().part();
-        let mut neighbours = Neighbours { nearest, compared: 0, best: Vec::new() };
-        let last_written = SortKey::new(SortBy::SeqNo, true);
-
-        let mut few = None;
-        if *filter != Query::All {
-            let most = MAX_EXHAUSTIVE.max(*min_compared);
-            account.charge(MEMORY_FOR_A_CANDIDATE * most)?;
-            let matches = self.search(&search(cell.clone(), vec![last_written.clone()], most + 1)).await?.hits;
-            few = Some(matches).filter(|matches| matches.len() <= most);
-        }
-        if let Some(matches) = few {
-            neighbours.compare(self.groups, &matches).await?;
-        } else {
-            let most = MAX_COMPARED.max(*min_compared);
-            let nearness = Nearness { field: target.field, estimator: Estimator::new(target.space, &target.vector) };
-            let sort = vec![SortKey::new(SortBy::Nearness(Arc::new(nearness)), true), last_written];
-            // A second page takes a second scan, so the first has enough for two batches.
-            let mut page = search(cell.clone(), sort, most.min(GROWTH * min_compared + 1));
-            account.resize(MEMORY_FOR_A_CANDIDATE * page.size)?;
-            let mut candidates = self.search(&page).await?.hits;
-            let mut has_all = candidates.len() < page.size;
-            neighbours.compare(self.groups, &candidates[..candidates.len().min(*min_compared)]).await?;
-            while candidates.get(neighbours.compared).is_some_and(|next| neighbours.may_admit(next)) {
-                let end = most.min(GROWTH * neighbours.compared);
-                if let Some(last) = candidates.last().filter(|last| neighbours.may_admit(last))
-                    && end > candidates.len()
-                    && !std::mem::replace(&mut has_all, true)
-                {
-                    (page.after, page.size) = (Some(last.sort.to_vec()), most - candidates.len());
-                    account.charge(MEMORY_FOR_A_CANDIDATE * page.size)?;
-                    candidates.extend(self.search(&page).await?.hits);
-                }
-                let batch = &candidates[neighbours.compared..end.min(candidates.len())];
-                neighbours.compare(self.groups, &batch[..batch.partition_point(|it| neighbours.may_admit(it))]).await?;
-            }
-        }
-
-        self.groups.account().charge(MEMORY_FOR_A_NEIGHBOUR * neighbours.best.len())?;
-        let mut scores =
-            Vec::from_iter(neighbours.best.into_iter().map(|(score, _, seq)| (seq, f32::from_bits(score))));
+        let (neighbours, codebook) = self.neighbours(nearest).await?;
+        let mut scores = Vec::from_iter(neighbours.iter().map(|it| (it.candidate.seq, it.score)));
         scores.sort_unstable_by_key(|&(seq, _)| seq);
-        // Their cell gives them a list to be driven by.
-        Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![cell], ..Bool::default() }))
+        // Their cells give them lists to be driven by.
+        let numbers = BTreeSet::from_iter(neighbours.iter().map(|it| cell_of(&it.candidate)));
+        let cells = numbers.into_iter().filter_map(|number| codebook.cell_numbered(number));
+        let cells = Query::Terms(nearest.target.field, cells.map(Cell::name).collect());
+        Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![cells], ..Bool::default() }))
+    }
+
+    /// The answer to a search for just the neighbours, if nothing but their scores and seqs order them. That spares it a round trip.
+    pub(super) async fn answer_by_neighbours(&self, search: &Search) -> Result<Option<Found>, Error> {
+        let Search { query: Query::Nearest(nearest), sort, after: None, from, size, count_up_to, aggregations } =
+            search
+        else {
+            return Ok(None);
+        };
+        let is_known = |key: &SortKey| matches!(key.by, SortBy::Score | SortBy::Seq | SortBy::SeqNo);
+        if !is_led_by_score(sort)
+            || !sort.iter().all(is_known)
+            || !aggregations.is_empty()
+            || has_vectors(&nearest.filter)
+        {
+            return Ok(None);
+        }
+        let (neighbours, _) = self.neighbours(nearest).await?;
+        let hit = |Neighbour { score, candidate }: &Neighbour| {
+            let value = |key: &SortKey| match key.by {
+                SortBy::Score => score_number((*score).into()),
+                SortBy::Seq => candidate.seq as i64,
+                _ => seq_no_of(candidate),
+            };
+            Hit { sort: sort.iter().map(|key| Some(Value::Number(value(key)))).collect(), ..*candidate }
+        };
+        let mut hits = Vec::from_iter(neighbours.iter().map(hit));
+        hits.sort_by(|a, b| compare_hits(sort, a, b));
+        let (hits, count) = (Vec::from_iter(hits.into_iter().skip(*from).take(*size)), neighbours.len() as u64);
+        let total = if count > *count_up_to { Total::MoreThan(*count_up_to) } else { Total::Exactly(count) };
+        let max_score = neighbours.first().map(|best| best.score).filter(|_| !hits.is_empty());
+        Ok(Some(Found { total, hits, max_score, aggregations: Vec::new() }))
+    }
+
+    /// The best is first, and of equals the one that was written last.
+    async fn neighbours(&self, nearest: &Nearest) -> Result<(Vec<Neighbour>, Arc<Codebook>), Error> {
+        let codebook = self.groups.codebook(nearest.target.field).await?;
+        let mut k = if nearest.min_score.is_some() { FIRST_RADIAL_K.min(nearest.k) } else { nearest.k };
+        loop {
+            let mut best =
+                self.best(nearest, &codebook, k, nearest.min_compared.max((2 * k).min(Nearest::MAX_K))).await?;
+            best.retain(|it| nearest.min_score.is_none_or(|min| it.score >= min));
+            if best.len() < k || k == nearest.k {
+                self.groups.account().charge(MEMORY_FOR_A_NEIGHBOUR * best.len())?;
+                return Ok((best, codebook));
+            }
+            k = nearest.k.min(k * RADIAL_GROWTH);
+        }
+    }
+
+    async fn best(
+        &self,
+        nearest: &Nearest,
+        codebook: &Codebook,
+        k: usize,
+        min_compared: usize,
+    ) -> Result<Vec<Neighbour>, Error> {
+        let Nearest { target, filter, .. } = nearest;
+        let is_narrowed = *filter != Query::All || self.index.schema.is_nested(target.field);
+        let few = if codebook.open().is_empty() { MAX_EXHAUSTIVE } else { 4 * codebook.cell_size() as usize };
+        let most = MAX_COMPARED.max(min_compared);
+        let wanted = Wanted {
+            target,
+            point: &Point::new(&target.vector),
+            filter,
+            breadth: f64::from(nearest.breadth) * (k as f64 / USUAL_K).max(1.0).sqrt().sqrt(),
+            min_matches: 2 * min_compared + 1,
+            max_exhaustive: min_compared.max(if is_narrowed { few.min(MAX_EXHAUSTIVE) } else { 0 }),
+            // A second page takes a second scan, so the first has as many as nearly every search compares.
+            page: most.min(2 * min_compared),
+        };
+        let mut candidates = Candidates::find(self, codebook, wanted).await?;
+        let mut neighbours = Neighbours { target, k, compared: 0, seen: HashSet::default(), best: Vec::new() };
+        let first = if candidates.are_few { candidates.hits.len() } else { candidates.hits.len().min(min_compared) };
+        neighbours.compare(self.groups, &candidates.hits[..first]).await?;
+        while neighbours.compared < most
+            && candidates.hits.get(neighbours.compared).is_some_and(|next| neighbours.may_admit(next))
+        {
+            let end = most.min(GROWTH * neighbours.compared);
+            if end >= candidates.hits.len() && candidates.hits.last().is_some_and(|last| neighbours.may_admit(last)) {
+                candidates.extend_to(self, end + 1).await?;
+            }
+            let batch = &candidates.hits[neighbours.compared..end.min(candidates.hits.len())];
+            neighbours.compare(self.groups, &batch[..batch.partition_point(|it| neighbours.may_admit(it))]).await?;
+        }
+        // The candidates may all be the nested vectors of a few documents.
+        if neighbours.best.len() < k && !candidates.are_few {
+            drop(candidates);
+            return Box::pin(self.best(nearest, codebook, k, GROWTH * most)).await;
+        }
+        Ok(neighbours.best)
     }
 }

@@ -73,6 +73,7 @@ impl<'a, P: Peers> Sweeping<'a, P> {
                 let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
                 let list = DriverList {
                     source: sources.len(),
+                    term,
                     sieve,
                     is_covering: postings.is_covering(),
                     words: words.clone(),

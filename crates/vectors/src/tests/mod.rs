@@ -1,3 +1,5 @@
+mod codebooks;
+
 use super::*;
 use fastrand::Rng;
 
@@ -9,7 +11,7 @@ fn random(rng: &mut Rng, dimension: usize) -> Vec<f32> {
 
 fn bound(space: Space, query: &[f32], vector: &[f32]) -> f64 {
     let mut bounds = Vec::new();
-    Estimator::new(space, query).append_bounds(&code(vector), &mut bounds);
+    Estimator::new(space, &Point::new(query)).append_bounds(0.0, &Point::new(vector).code(None), &mut bounds);
     bounds[0]
 }
 
@@ -72,6 +74,19 @@ fn a_bound_is_seldom_too_low_and_never_far_off() {
 }
 
 #[test]
+fn a_code_has_the_same_bound_however_many_come_with_it() {
+    let mut rng = Rng::with_seed(7);
+    for dimension in DIMENSIONS {
+        let codes = Vec::from_iter((0..70).map(|_| Point::new(&random(&mut rng, dimension)).code(None)));
+        let estimator = Estimator::new(Space::L2, &Point::new(&random(&mut rng, dimension)));
+        let (mut alone, mut together) = (Vec::new(), Vec::new());
+        codes.iter().for_each(|code| estimator.append_bounds(0.3, code, &mut alone));
+        estimator.append_bounds(0.3, &codes.concat(), &mut together);
+        assert_eq!(alone, together);
+    }
+}
+
+#[test]
 fn the_greatest_and_the_least_floats_give_finite_results() {
     for dimension in DIMENSIONS {
         let vectors = [f32::MAX, f32::MIN, f32::from_bits(1), 0.0].map(|value| vec![value; dimension]);
@@ -90,12 +105,12 @@ fn codes_and_bounds_are_those_on_record() {
     let (mut rng, mut bytes) = (Rng::with_seed(3), Vec::new());
     for dimension in DIMENSIONS {
         let [query, vector] = [(); 2].map(|()| Vec::from_iter(random(&mut rng, dimension).iter().map(|it| it / 3.0)));
-        bytes.extend(code(&vector));
+        bytes.extend(Point::new(&vector).code(None));
         for space in [Space::L2, Space::Cosine, Space::InnerProduct] {
             bytes.extend(
                 [bound(space, &query, &vector), space.closeness(&query, &vector)].map(f64::to_le_bytes).concat(),
             );
         }
     }
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 9_483_170_290_910_712_900);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 2_632_243_434_412_441_134);
 }

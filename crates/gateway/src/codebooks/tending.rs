@@ -1,0 +1,285 @@
+//! Keeps each codebook fit for its vectors, from the first few thousand on.
+//!
+//! The gateway that tends hot terms does this too, and as there, no harm comes of two doing it or none. A *round* counts the
+//! vectors of every cell at one epoch. It replaces the region that is most [due](Training), drops those that are empty for good, and
+//! [empties](super::refiling) the retired cells and the first. All that a successor needs to know is in the codebook and the counts.
+
+use super::edition::{Changes, Edition};
+use super::filing::{WORK_FOR_A_DIMENSION, attach};
+use super::refiling::empty_cells;
+use crate::{Gateway, ReadOptions, Reader};
+use epochal_model::{
+    Cell, Change, Epoch, Error, Expect, FieldId, Index, IndexId, Seq, Space, Term, VectorExtras, Write, codebook_id,
+};
+use epochal_platform::in_proportion_to;
+use epochal_vectors::{MIN_CELL_SIZE, Point, Policy, Region, Training};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
+/// A field that needs nothing is looked at again after so long, or after so many times as long as the look took.
+const IDLE: Duration = Duration::from_millis(500);
+const REST_FOR_A_LOOK: u32 = 50;
+/// In epochs, which is some seconds at the least. A write that takes longer has its vectors moved once more.
+const LEASE: usize = 2048;
+/// A simulation shrinks the lease and the cells no further.
+const SHORTEST_LEASE: usize = 32;
+const SMALLEST_CELL: usize = 6;
+/// A sample takes at most one part in so many of the gateway's memory.
+const PARTS_OF_MEMORY: usize = 64;
+
+/// The vectors that are fetched at once have about so many values, if nested objects have so many vectors.
+const VALUES_AT_ONCE: usize = 1 << 20;
+const USUAL_NESTED_VECTORS: usize = 32;
+
+/// A field of vectors.
+#[derive(Clone, Copy)]
+pub(super) struct Tended {
+    pub index: IndexId,
+    pub field: FieldId,
+    pub space: Space,
+    pub dimension: usize,
+    pub is_nested: bool,
+}
+
+impl Tended {
+    pub const FRESH: ReadOptions = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+
+    fn all_of(index: &Index) -> impl Iterator<Item = Tended> {
+        index.schema.iter().filter_map(|(field, mapped)| {
+            let options = mapped.vector()?;
+            let (dimension, is_nested) = (options.dimension.into(), index.schema.is_nested(field));
+            Some(Tended { index: index.id, field, space: options.space, dimension, is_nested })
+        })
+    }
+
+    /// How many to fetch the vectors of.
+    pub fn documents_at_once(&self) -> usize {
+        (VALUES_AT_ONCE / self.dimension / if self.is_nested { USUAL_NESTED_VECTORS } else { 1 }).max(1)
+    }
+
+    /// It fails for an epoch that lacks the index or the field.
+    pub fn index_in(&self, reader: &Reader) -> Result<Arc<Index>, Error> {
+        let is_it = |index: &Arc<Index>| index.id == self.index && index.schema.fields.len() > self.field.0.into();
+        reader
+            .indexes()
+            .into_iter()
+            .find(is_it)
+            .ok_or_else(|| Error::no_such_index(&format!("number {}", self.index.0)))
+    }
+}
+
+/// How a field's vectors lie in its cells.
+#[derive(Clone, Copy, Debug)]
+pub struct CodebookState {
+    /// All of them. Of a document's several, some may be in no cell, and do not count.
+    pub vectors: u64,
+    /// The cells that take new vectors.
+    pub cells: usize,
+    /// The most vectors that any cell has.
+    pub longest_cell: u64,
+    /// The vectors that are to be moved to other cells. Searches find them meanwhile, but read more codes.
+    pub backlog: u64,
+}
+
+/// One field's cells at one epoch.
+struct Survey {
+    index: Arc<Index>,
+    epoch: Epoch,
+    edition: Arc<Edition>,
+    lengths: BTreeMap<Cell, u64>,
+    policy: Policy,
+    /// The cells that are to be emptied, and have any vector.
+    leaving: Vec<Cell>,
+    /// The open regions that are due, by their places. `None` is the first cell. The one with the most vectors comes last.
+    due: Vec<(Option<usize>, Training)>,
+}
+
+impl Survey {
+    async fn take(reader: &Reader, of: Tended) -> Result<Survey, Error> {
+        let (index, host) = (of.index_in(reader)?, &reader.gateway.host);
+        let edition = reader.edition(&index, of.field).await?;
+        let (codebook, cells) = (&edition.codebook, Vec::from_iter(edition.codebook.cells()));
+        let lengths = reader.cell_lengths(&index, of.field, &cells).await?;
+        // A document counts once in a cell, however many vectors it has. While there are few cells, that hides their need to grow.
+        let least_size = host.limit(MIN_CELL_SIZE as usize >> u8::from(of.is_nested)).max(SMALLEST_CELL) as u32;
+        let policy = Policy::new(lengths.iter().sum(), least_size, of.dimension, host.memory() / PARTS_OF_MEMORY);
+        let lengths = BTreeMap::from_iter(cells.into_iter().zip(lengths));
+
+        let first = Some(Cell::FIRST).filter(|_| !codebook.open().is_empty());
+        let retired = codebook.retired().iter().flat_map(|region| &region.cells).copied();
+        let leaving = Vec::from_iter(retired.chain(first).filter(|cell| lengths[cell] > 0));
+        let waiting = leaving.iter().map(|cell| lengths[cell]).sum();
+        let of_regions = codebook.open().iter().enumerate().filter_map(|(place, region)| {
+            let own = Vec::from_iter(region.cells.iter().map(|cell| lengths[cell]));
+            Some((Some(place), policy.for_region(region, &own, waiting)?))
+        });
+        let of_first = policy.for_first_cell(codebook, lengths[&Cell::FIRST]).map(|training| (None, training));
+        let mut due = Vec::from_iter(of_regions.chain(of_first));
+        due.sort_by_key(|(_, training)| training.members);
+        Ok(Survey { index, epoch: reader.epoch(), edition, lengths, policy, leaving, due })
+    }
+
+    fn backlog(&self) -> u64 {
+        let leaving = self.leaving.iter().map(|cell| self.lengths[cell]);
+        leaving.chain(self.due.iter().map(|(_, training)| training.members)).sum()
+    }
+}
+
+impl Reader {
+    /// That of each of an index's fields of vectors. It counts every document, whoever asks.
+    pub async fn codebooks(&self, index: &Index) -> Result<Vec<(FieldId, CodebookState)>, Error> {
+        self.require_all_documents("the state of a codebook")?;
+        let mut states = Vec::new();
+        for of in Tended::all_of(index) {
+            let survey = Survey::take(self, of).await?;
+            let (lengths, open) = (survey.lengths.values().copied(), survey.edition.codebook.open());
+            let (vectors, longest_cell) = (lengths.clone().sum(), lengths.max().unwrap_or(0));
+            let cells = open.iter().map(|region| region.cells.len()).sum();
+            states.push((of.field, CodebookState { vectors, cells, longest_cell, backlog: survey.backlog() }));
+        }
+        Ok(states)
+    }
+}
+
+/// What is remembered of a field's last round.
+#[derive(Clone, Copy)]
+struct Last {
+    /// The epoch at which it needed nothing, if there was one.
+    idle_at: Option<Epoch>,
+    has_failed: bool,
+    next: Instant,
+}
+
+pub(crate) async fn run(gateway: &Gateway) {
+    let mut lasts = BTreeMap::<(IndexId, FieldId), Last>::new();
+    loop {
+        if lasts.values().all(|last| last.next > Instant::now()) {
+            sleep(IDLE).await;
+        }
+        let (Some(view), earlier) = (gateway.0.watermarks.last_view(), std::mem::take(&mut lasts)) else { continue };
+        for of in Vec::from_iter(view.catalog.current().flat_map(|index| Tended::all_of(index))) {
+            let (key, began) = ((of.index, of.field), Instant::now());
+            let last = match earlier.get(&key).copied() {
+                Some(last) if last.next > began => last,
+                Some(last) if last.idle_at >= Some(view.epoch) => Last { next: began + IDLE, ..last },
+                last => match Box::pin(round(gateway, of, last.is_some_and(|it| it.has_failed))).await {
+                    Ok(None) => Last { idle_at: None, has_failed: false, next: began },
+                    Ok(idle_at) => {
+                        let rest = (REST_FOR_A_LOOK * began.elapsed()).clamp(IDLE, TIMEOUT);
+                        Last { idle_at, has_failed: false, next: Instant::now() + rest }
+                    }
+                    Err(error) => {
+                        tracing::debug!("the codebook of index number {} is left as it is: {error}", of.index.0);
+                        Last { idle_at: None, has_failed: true, next: Instant::now() + IDLE }
+                    }
+                },
+            };
+            lasts.insert(key, last);
+        }
+    }
+}
+
+/// Gives the epoch that it looked at, unless more should be done at once. After a failure, nothing is trained while vectors wait.
+async fn round(gateway: &Gateway, of: Tended, has_failed: bool) -> Result<Option<Epoch>, Error> {
+    let survey = gateway.read(Tended::FRESH, |reader| async move { Survey::take(&reader, of).await }).await?.value;
+    let Survey { index, epoch, edition, lengths, policy, leaving, due } = &survey;
+    let dropped = edition.droppable(*epoch, |cell| lengths[&cell] == 0);
+    let next = due.last().filter(|_| !has_failed || leaving.is_empty());
+    let mut leaving = leaving.clone();
+    if next.is_some() || !dropped.is_empty() {
+        let retired = next.and_then(|(place, _)| Some(&edition.codebook.open()[(*place)?]));
+        let mut added = Vec::new();
+        if let Some(&(_, training)) = next {
+            let cells = retired.map_or(&[Cell::FIRST][..], |region| &region.cells);
+            added = train(gateway, of, &survey, cells, training).await?;
+            leaving.extend(cells.iter().filter(|cell| lengths[cell] > 0));
+        }
+        let lease = gateway.0.host.limit(LEASE).max(SHORTEST_LEASE) as u64;
+        let revision =
+            edition.revised(Changes { retired, dropped: &dropped, added, cell_size: policy.cell_size, lease });
+        let mut write = Write { expect: Expect::Same(index.id), ..Write::reissue(&index.name, codebook_id(of.field)) };
+        attach(&mut write, VectorExtras::Revision(revision));
+        if gateway.write(vec![write], None, TIMEOUT).await?.remove(0).result?.change == Change::Noop {
+            return Ok(Some(*epoch));
+        }
+    }
+    if !leaving.is_empty() {
+        empty_cells(gateway, of, &leaving, survey.backlog()).await?;
+    }
+    let is_busy = !due.is_empty() || survey.backlog() > policy.cell_size.into();
+    Ok((!is_busy).then_some(*epoch))
+}
+
+/// The regions that are to take the place of some cells.
+async fn train(
+    gateway: &Gateway,
+    of: Tended,
+    survey: &Survey,
+    cells: &[Cell],
+    training: Training,
+) -> Result<Vec<Region>, Error> {
+    if training.cells == 0 {
+        return Ok(Vec::new());
+    }
+    // A slot is a hash of the id, so those of a range are a fair sample.
+    let slots = 0..=((256.0 * training.share()).ceil() - 1.0) as u8;
+    let (account, slots) = (gateway.pool().open(), &slots);
+    account.charge(training.bytes(of.dimension))?;
+    let sample = |reader: Reader| async move {
+        let index = of.index_in(&reader)?;
+        let mut hits =
+            reader.members(&index, of.field, (cells, slots.clone()), Seq::MAX, training.max_sample()).await?;
+        hits.sort_by_key(|hit| Index::hash_of(&hit.seq.to_le_bytes(), |_| false));
+        let mut sample = Vec::new();
+        for hits in hits.chunks(of.documents_at_once()) {
+            for vectors in reader.vectors_of(&index, hits, of.field).await? {
+                // The document's other vectors may belong anywhere.
+                let cell_of = |point: &Point| survey.edition.codebook.file(of.space, point, &[]).0;
+                let points = vectors
+                    .chunks(of.dimension)
+                    .map(Point::new)
+                    .filter(|it| !of.is_nested || cells.contains(&cell_of(it)));
+                in_proportion_to(WORK_FOR_A_DIMENSION * vectors.len(), || {
+                    sample.extend(points.take(cells.len().max(2)))
+                });
+            }
+            if sample.len() >= training.max_sample() {
+                break;
+            }
+            reader.give_way(1).await?;
+        }
+        Ok(sample)
+    };
+    let sample = gateway.read(Tended::FRESH, sample).await?.value;
+    let mut namer = Namer::new(survey, of.field);
+    let run = move || training.run(of.space, &sample, |cells| namer.name(cells));
+    Ok(gateway.0.host.behind_reads(run).await)
+}
+
+/// Gives new cells the lowest numbers that are free, and each region one shard. A search then asks fewer groups.
+struct Namer {
+    index: Arc<Index>,
+    field: FieldId,
+    taken: BTreeSet<u32>,
+    last: u32,
+}
+
+impl Namer {
+    fn new(survey: &Survey, field: FieldId) -> Namer {
+        let taken = survey.lengths.keys().map(|cell| cell.number()).collect();
+        Namer { index: survey.index.clone(), field, taken, last: 0 }
+    }
+
+    fn name(&mut self, cells: usize) -> Vec<Cell> {
+        let shard_of = |cell| self.index.shard_of(Term::cell(self.field, cell).as_bytes());
+        let numbers = Vec::from_iter((self.last + 1..Cell::NUMBERS).filter(|it| !self.taken.contains(it)).take(cells));
+        assert_eq!(numbers.len(), cells, "cells grow with their field, so there are never so many");
+        self.last = numbers[cells - 1];
+        let shard = shard_of(Cell(numbers[0]));
+        let named = |number| Cell::numbered(number).find(|&cell| shard_of(cell) == shard).unwrap_or(Cell(number));
+        numbers.into_iter().map(named).collect()
+    }
+}

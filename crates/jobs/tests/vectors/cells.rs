@@ -1,0 +1,104 @@
+//! The cells of an index at an epoch, and those that a search must read, worked out the slow way from what the partitions have told.
+
+use epochal_model::{Cell, Epoch, Standing};
+use epochal_sim::CellHistory;
+use epochal_vectors::{Point, Region, Space};
+use std::collections::BTreeMap;
+
+pub struct Cells<'a> {
+    history: &'a CellHistory,
+    epoch: Epoch,
+    /// Each with whether it is open. Those come first.
+    regions: Vec<(&'a Region, bool)>,
+    size: f64,
+}
+
+impl<'a> Cells<'a> {
+    pub fn at(history: &'a CellHistory, epoch: u64) -> Cells<'a> {
+        let mut cells = Cells { history, epoch: Epoch(epoch), regions: Vec::new(), size: 0.0 };
+        if let Some((_, revision)) = history.revisions.values().rfind(|(written, _)| written.0 <= epoch) {
+            let earlier =
+                revision.earlier.iter().flat_map(|(seq, all)| history.revisions[seq].1.regions.iter().zip(all));
+            let all = earlier.chain(revision.regions.iter().map(|region| (region, &Standing::Open)));
+            cells.regions.extend(all.filter(|it| *it.1 != Standing::Dropped).map(|it| (it.0, *it.1 == Standing::Open)));
+            cells.regions.sort_by_key(|(_, is_open)| !is_open);
+            cells.size = revision.cell_size.into();
+        }
+        cells
+    }
+
+    /// The cell of a document's vector, with its centroid. The codebook must still have it.
+    pub fn of(&self, id: &str, place: usize) -> (Cell, Option<&'a [u8]>) {
+        let mut versions = self.history.versions.range((id.into(), Epoch(0), 0)..=(id.into(), self.epoch, u64::MAX));
+        let cell = *versions.next_back().and_then(|(_, cells)| cells.get(&place)).expect("a vector has been filed");
+        let centroid = |&(region, _): &(&'a Region, bool)| {
+            Some(region.centroid_of(region.cells.iter().position(|it| *it == cell)?))
+        };
+        let centroid = self.regions.iter().find_map(centroid);
+        assert!(
+            [Cell::FIRST, Cell::NONE].contains(&cell) || centroid.is_some(),
+            "at epoch {}, {id} is in {cell:?}, which was dropped",
+            self.epoch
+        );
+        (cell, centroid)
+    }
+
+    /// Whether a document's first vector is in an open cell.
+    pub fn is_settled(&self, id: &str) -> bool {
+        let (cell, _) = self.of(id, 0);
+        self.regions.iter().any(|(region, is_open)| *is_open && region.cells.contains(&cell))
+    }
+
+    /// A filter that leaves no more has all compared.
+    pub fn few(&self) -> usize {
+        if self.regions.iter().any(|it| it.1) { 1024.min(4 * self.size as usize) } else { 1024 }
+    }
+
+    /// Those that a search for `k` reads, each with its cosine, if its matches are in these, and it needs so many.
+    pub fn read(
+        &self,
+        (space, query): (Space, &Point),
+        k: usize,
+        least: usize,
+        matches: &[Cell],
+    ) -> BTreeMap<Cell, f32> {
+        let closeness = |centroid: &[u8]| {
+            let mut one = Vec::new();
+            query.append_closeness(space, centroid, &mut one);
+            one[0]
+        };
+        let mut regions = Vec::from_iter(self.regions.iter().enumerate());
+        regions.sort_by(|a, b| closeness(&b.1.0.centroid).0.total_cmp(&closeness(&a.1.0.centroid).0));
+        let open = |(region, is_open): &(&Region, bool)| if *is_open { region.cells.len() } else { 0 };
+        let usual = (1.125 * (self.regions.iter().map(open).sum::<usize>() as f64).sqrt()).max(16.0);
+        let first = (usual * (k as f64 / 10.0).max(1.0).sqrt().sqrt()).ceil();
+
+        let (mut read, mut wanted, mut open_read) = (BTreeMap::from([(Cell::FIRST, 0.0)]), first, 0.0);
+        let mut in_first = None;
+        loop {
+            let (mut compared, mut cells) = (0, Vec::new());
+            for &(number, whole @ &(region, is_open)) in &regions {
+                if compared < 32 * wanted as usize {
+                    compared += open(whole);
+                    let cell = |(place, &cell)| (closeness(region.centroid_of(place)), (number, place), cell, is_open);
+                    cells.extend(region.cells.iter().enumerate().map(cell));
+                }
+            }
+            cells.sort_by(|a, b| b.0.0.total_cmp(&a.0.0).then(a.1.cmp(&b.1)));
+            for ((_, cosine), _, cell, is_open) in cells {
+                if open_read < wanted && read.insert(cell, cosine).is_none() && is_open {
+                    open_read += 1.0;
+                }
+            }
+            let found = matches.iter().filter(|cell| read.contains_key(cell)).count() as f64;
+            let by_share = first * (self.size * wanted / found).sqrt().sqrt() / wanted;
+            let is_far = found > 2.0 * *in_first.get_or_insert(found) * wanted / first;
+            let needed = (least as f64).max(if is_far { 1.5 * self.size * first } else { 0.0 });
+            let lack = if found == 0.0 { f64::INFINITY } else { by_share.max(needed / found) };
+            if lack <= 1.0 || read.len() > self.regions.iter().map(|it| it.0.cells.len()).sum() {
+                return read;
+            }
+            wanted = (wanted * (1.25 * lack).min(if is_far { 1.5 } else { 4.0 })).ceil();
+        }
+    }
+}

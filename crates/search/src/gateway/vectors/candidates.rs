@@ -1,0 +1,209 @@
+//! Finds the vectors that a filter leaves in the [`Rings`] of a query.
+//!
+//! As a rule each ring is one search, which its cells drive, and whose count tells whether there is another ring. But a filter may
+//! leave nothing in most cells. A *census* then counts its matches by their cells, which every row has as a column. That tells
+//! all the rings at once, and only the cells that have a match are read. Both ways give the same candidates.
+
+use super::super::{Groups, Searcher, holds_throughout};
+use super::all_of;
+use crate::order::compare_hits;
+use epochal_model::{
+    Account, Aggregated, Aggregation, BucketOrder, Cell, Error, Found, Hit, Nearness, Query, Search, SortBy, SortKey,
+    SortMode, Target, TermsAggregation, Total, Value, number,
+};
+use epochal_vectors::{Codebook, Estimator, Point, Rings};
+use foldhash::HashMap;
+use std::sync::Arc;
+
+/// A filter that has lists of its own, and no more matches than so many short lists have postings, has its census at once.
+const SHORT_LISTS_FOR_A_CENSUS: u64 = 4;
+/// A candidate is held as a hit and with its score, and a cell in the steps that are under way.
+const MEMORY_FOR_A_CANDIDATE: usize = 256;
+const MEMORY_FOR_A_CELL: usize = 512;
+/// One search reads no more, since each of its steps holds all of their lists.
+const MAX_CELLS_AT_ONCE: usize = 2048;
+
+/// What to look for.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted<'a> {
+    pub target: &'a Target,
+    pub point: &'a Point,
+    pub filter: &'a Query,
+    /// See [`Rings::new`].
+    pub breadth: f64,
+    /// The rings go on until they have so many matches.
+    pub min_matches: usize,
+    /// If the filter leaves no more documents, all are candidates.
+    pub max_exhaustive: usize,
+    /// How many candidates to begin with.
+    pub page: usize,
+}
+
+/// The first of the candidates.
+pub(super) struct Candidates<'a> {
+    wanted: Wanted<'a>,
+    /// The best bound is first, unless they are few. A document comes once for each of its vectors.
+    pub hits: Vec<Hit>,
+    /// Whether these are all that the filter leaves, and no more than [`Wanted::max_exhaustive`].
+    pub are_few: bool,
+    /// The cells that may have any, and how many there are in those.
+    cells: Vec<(Cell, f32)>,
+    matches: u64,
+    account: Account,
+}
+
+fn sort_value(hit: &Hit, from_last: usize) -> i64 {
+    if let Some(Some(Value::Number(number))) = hit.sort.iter().nth_back(from_last) { *number } else { 0 }
+}
+
+/// That of a candidate, unless they are few.
+pub(super) fn bound_of(hit: &Hit) -> f64 {
+    number::to_f64(sort_value(hit, 2))
+}
+
+pub(super) fn seq_no_of(hit: &Hit) -> i64 {
+    sort_value(hit, 1)
+}
+
+/// Its [number](Cell::number).
+pub(super) fn cell_of(hit: &Hit) -> u32 {
+    sort_value(hit, 0) as u32
+}
+
+fn count_of(found: &Found) -> u64 {
+    let (Total::Exactly(count) | Total::MoreThan(count)) = found.total;
+    count + u64::from(matches!(found.total, Total::MoreThan(_)))
+}
+
+/// Whether it may have a list that holds all of its matches. Numbers have none.
+fn has_lists(filter: &Query) -> bool {
+    !holds_throughout(filter, &|part| match part {
+        Query::All | Query::Numbers(..) | Query::NumberRange(..) | Query::Within(..) | Query::Exists(_) => true,
+        _ => matches!(part, Query::Bool(_) | Query::Constant(_) | Query::Boost(..) | Query::Script(_)),
+    })
+}
+
+impl<'a> Candidates<'a> {
+    pub async fn find(
+        searcher: &Searcher<'_, impl Groups>,
+        codebook: &Codebook,
+        wanted: Wanted<'a>,
+    ) -> Result<Candidates<'a>, Error> {
+        let account = searcher.groups.account().part();
+        account.charge(MEMORY_FOR_A_CANDIDATE * wanted.page.max(wanted.max_exhaustive))?;
+        let mut this = Candidates { wanted, hits: Vec::new(), are_few: false, cells: Vec::new(), matches: 0, account };
+        let few = wanted.max_exhaustive as u64;
+        let mut wants_census = false;
+        // Only this tells how many documents some nested vectors are of.
+        let mut is_counted = has_lists(wanted.filter) || searcher.index.schema.is_nested(wanted.target.field);
+        if is_counted {
+            let narrow = few.max(SHORT_LISTS_FOR_A_CENSUS * u64::from(searcher.groups.limits().short_list));
+            let count = count_of(&searcher.search(&Search { count_up_to: narrow, ..this.of_filter(0) }).await?);
+            if count <= few {
+                return this.list_all(searcher).await;
+            }
+            wants_census = count <= narrow && !codebook.open().is_empty();
+        }
+
+        let mut rings =
+            Rings::new(codebook, wanted.target.space, wanted.point, wanted.breadth, wanted.min_matches as u64);
+        while !wants_census {
+            let ring = rings.next(this.matches);
+            if ring.is_empty() {
+                break;
+            }
+            this.matches += this.read(searcher, &ring).await?;
+            this.cells.extend(ring);
+            let has_read_all = codebook.open().is_empty() && codebook.retired().is_empty();
+            if !std::mem::replace(&mut is_counted, true) && this.matches <= few {
+                let count = Search { count_up_to: few, ..this.of_filter(0) };
+                if has_read_all && this.hits.len() as u64 == this.matches {
+                    return Ok(Candidates { are_few: true, ..this });
+                } else if count_of(&searcher.search(&count).await?) <= few {
+                    return this.list_all(searcher).await;
+                }
+            }
+            let is_sparse = this.matches < this.cells.len() as u64 && *wanted.filter != Query::All;
+            wants_census = (is_sparse || rings.is_far(this.matches)) && rings.will_go_on(this.matches);
+        }
+        if wants_census {
+            let census = this.census(searcher).await?;
+            let mut unread = Vec::new();
+            while let ring @ [_, ..] = &rings.next(this.matches)[..] {
+                for (cell, matches) in ring.iter().filter_map(|cell| Some((cell, census.get(&cell.0.number())?))) {
+                    unread.push(*cell);
+                    this.matches += matches;
+                }
+            }
+            this.read(searcher, &unread).await?;
+            this.cells.extend(unread);
+        }
+        Ok(this)
+    }
+
+    /// Gets more of them, until there are so many or all.
+    pub async fn extend_to(&mut self, searcher: &Searcher<'_, impl Groups>, len: usize) -> Result<(), Error> {
+        if self.hits.len() < len.min(self.matches as usize) {
+            self.account.charge(MEMORY_FOR_A_CANDIDATE * len)?;
+            self.wanted.page = len;
+            self.hits.clear();
+            self.read(searcher, &self.cells.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes in the best candidates of some cells, and gives the number of all that they have.
+    async fn read(&mut self, searcher: &Searcher<'_, impl Groups>, cells: &[(Cell, f32)]) -> Result<u64, Error> {
+        let Wanted { target, point, filter, page, .. } = self.wanted;
+        let mut matches = 0;
+        for cells in cells.chunks(MAX_CELLS_AT_ONCE) {
+            let account = self.account.part();
+            account.charge(MEMORY_FOR_A_CELL * cells.len())?;
+            let names = Query::Terms(target.field, cells.iter().map(|(cell, _)| cell.name()).collect());
+            let mut cells = cells.to_vec();
+            cells.sort_unstable_by_key(|&(cell, _)| cell);
+            // There, a document has the code of only one of its nested vectors.
+            if cells[0].0 == Cell::FIRST && searcher.index.schema.is_nested(target.field) {
+                cells[0].1 = f32::INFINITY;
+            }
+            let nearness = Nearness { field: target.field, estimator: Estimator::new(target.space, point), cells };
+            let mut search = self.search(all_of(vec![names, filter.clone()]), page);
+            search.sort.insert(0, SortKey::new(SortBy::Nearness(Arc::new(nearness)), true));
+            search.count_up_to = u64::MAX;
+            let found = searcher.search(&search).await?;
+            matches += count_of(&found);
+            self.hits.extend(found.hits);
+            self.hits.sort_by(|a, b| compare_hits(&search.sort, a, b));
+            self.hits.truncate(page);
+        }
+        Ok(matches)
+    }
+
+    async fn list_all(self, searcher: &Searcher<'_, impl Groups>) -> Result<Candidates<'a>, Error> {
+        let hits = searcher.search(&self.of_filter(self.wanted.max_exhaustive)).await?.hits;
+        Ok(Candidates { matches: hits.len() as u64, hits, are_few: true, ..self })
+    }
+
+    /// The filter's matches in each cell that has any, by its number.
+    async fn census(&self, searcher: &Searcher<'_, impl Groups>) -> Result<HashMap<u32, u64>, Error> {
+        let (field, size) = (self.wanted.target.field, Cell::NUMBERS as usize);
+        let by_cell =
+            Aggregation::Terms(TermsAggregation { field, size, min_count: 1, order: BucketOrder::ValueAscending });
+        let found = searcher.search(&Search { aggregations: vec![by_cell], ..self.of_filter(0) }).await?;
+        let Some(Aggregated::Terms(terms)) = found.aggregations.first() else { unreachable!("it has asked for those") };
+        self.account.charge(size_of_val(&terms.buckets[..]))?;
+        let number = |value: &Value| if let Value::Number(number) = *value { number as u32 } else { 0 };
+        Ok(terms.buckets.iter().map(|bucket| (number(&bucket.value), bucket.count)).collect())
+    }
+
+    /// A search for all that the filter leaves.
+    fn of_filter(&self, size: usize) -> Search {
+        self.search(all_of(vec![Query::Exists(self.wanted.target.field), self.wanted.filter.clone()]), size)
+    }
+
+    fn search(&self, query: Query, size: usize) -> Search {
+        let keys = [SortBy::SeqNo, SortBy::Field(self.wanted.target.field, SortMode::Min)];
+        let sort = keys.map(|by| SortKey::new(by, true)).into();
+        Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() }
+    }
+}
