@@ -11,6 +11,7 @@ from pathlib import Path
 ZONES = "abc"
 ONE_WAY_MICROSECONDS = 1000
 LOAD_MACHINE = 200
+FOUNDING = {"apart": ["--groups", "2", "--partitions", "1"], "large": ["--groups", "13", "--partitions", "5"], "shared": []}
 Process = subprocess.Popen[bytes]
 
 
@@ -34,6 +35,10 @@ def lay_out(layout: str) -> tuple[list[Machine], Machine]:
         roles = ["gateway,coordinator,documents,terms"] + 3 * ["gateway,documents,terms"]
         servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 3) for n in range(12)]
         return servers, Machine(LOAD_MACHINE, "", "", cores, 0)
+    if layout == "large":
+        roles = 5 * ["documents"] + ["coordinator,terms"] + 12 * ["gateway,terms"]
+        servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 4) for n in range(54)]
+        return servers, Machine(LOAD_MACHINE, "", "", cores, 0)
     free = iter(32 * cores)
 
     def take(count: int) -> list[int]:
@@ -47,7 +52,8 @@ def lay_out(layout: str) -> tuple[list[Machine], Machine]:
 
 class Cluster:
     def __init__(self, layout: str, folder: Path, programs: Path, port: int) -> None:
-        self.is_apart, self.folder, self.programs, self.port = layout == "apart", folder, programs, port
+        self.is_apart, self.folder, self.programs, self.port = layout != "shared", folder, programs, port
+        self.founding = FOUNDING[layout]
         self.servers, self.load_machine = lay_out(layout)
         self.started: list[Process] = []
 
@@ -69,6 +75,12 @@ class Cluster:
         urls = ",".join(f"http://{self.address(machine, True)}" for machine in self.having("gateway"))
         command = [self.programs / "referee", "--urls", urls, "--state", self.folder / "state", *arguments]
         return self.start(self.load_machine, [str(it) for it in command], "referee")
+
+    def sent(self) -> tuple[int, int]:
+        """The bytes and packets that the servers have sent through their tunnels."""
+        tables = [Path(f"/proc/{machine.processes[0].pid}/net/dev").read_text() for machine in self.servers if self.is_apart]
+        rows = [table.split("tun0:")[1].split() for table in tables]
+        return sum(int(row[8]) for row in rows), sum(int(row[9]) for row in rows)
 
     def connect(self, machine: Machine) -> None:
         socket = self.folder / f"{machine.number}.sock"
@@ -98,8 +110,7 @@ class Cluster:
                 if "gateway" in machine.roles:
                     command += ["--http", self.address(machine, True)]
                 if is_new and "coordinator" in machine.roles:
-                    command += ["--found", str(len(self.servers))]
-                    command += ["--groups", "2", "--partitions", "1"] if self.is_apart else []
+                    command += ["--found", str(len(self.servers)), *self.founding]
                 machine.processes.append(self.start(machine, [str(it) for it in command], name))
             yield
         finally:

@@ -15,6 +15,9 @@ class Slot:
     words: set[str]
     node_cores: float = 0
     merge_cores: float = 0
+    # Both are for each second.
+    bytes_sent: float = 0
+    packets_sent: float = 0
     searches: list[float] = field(default_factory=list)
     edits: list[float] = field(default_factory=list)
     failed: int = 0
@@ -51,17 +54,20 @@ def percentile(times: list[float], share: float) -> float:
 
 
 def compare(variants: list[str], always: set[str], slots: list[Slot]) -> None:
-    print("p50 p99 (slots' least-most) p99.6 p99.9 | edit p99 | failed% | cores: nodes merges | copies% | variant")
+    print("p50 p99 (slots' least-most) p99.6 p99.9 | edit p50 p99 | failed% | cores: nodes merges | sent: MB/s packets/ms | copies% | variant")
     for variant in variants:
         own = [slot for slot in slots if slot.words == always | set(variant.split(","))]
         searches, edits = [it for slot in own for it in slot.searches], [it for slot in own for it in slot.edits]
         p50, p99, p996, p999 = (percentile(searches, share) for share in (0.5, 0.99, 0.996, 0.999))
         by_slot, failed = [percentile(slot.searches, 0.99) for slot in own], sum(slot.failed for slot in own)
         nodes, merges = statistics.mean(it.node_cores for it in own), statistics.mean(it.merge_cores for it in own)
+        megabytes, packets = statistics.mean(it.bytes_sent for it in own) / 1e6, statistics.mean(it.packets_sent for it in own) / 1e3
         copies = 100 * sum(slot.copied for slot in own) / max(1, sum(slot.spun for slot in own))
         print(
-            f"{p50:.1f} {p99:.1f} ({min(by_slot):.0f}-{max(by_slot):.0f}) {p996:.0f} {p999:.0f} | {percentile(edits, 0.99):.0f} | "
-            f"{100 * failed / (failed + len(searches) + len(edits)):.2f} | {nodes:.2f} {merges:.1f} | {copies:.1f} | {variant}"
+            f"{p50:.1f} {p99:.1f} ({min(by_slot):.0f}-{max(by_slot):.0f}) {p996:.0f} {p999:.0f} | "
+            f"{percentile(edits, 0.5):.0f} {percentile(edits, 0.99):.0f} | "
+            f"{100 * failed / (failed + len(searches) + len(edits)):.2f} | {nodes:.2f} {merges:.1f} | "
+            f"{megabytes:.0f} {packets:.0f} | {copies:.1f} | {variant}"
         )
 
 
@@ -72,6 +78,7 @@ def effects(words: list[str], slots: list[Slot]) -> None:
         "p95": [percentile(slot.searches, 0.95) for slot in slots],
         "p99": [percentile(slot.searches, 0.99) for slot in slots],
         "p99.8": [percentile(slot.searches, 0.998) for slot in slots],
+        "edit p50": [percentile(slot.edits, 0.5) for slot in slots],
         "edit p99": [percentile(slot.edits, 0.99) for slot in slots],
         "cores": [slot.node_cores for slot in slots],
     }

@@ -40,6 +40,8 @@ pub(crate) struct BatchTask {
     awaited: Option<u128>,
     /// Set if they have joined or left a team since they were resolved.
     is_unaimed: bool,
+    /// How long their last staging took.
+    to_stage: Duration,
 }
 
 /// Why a batch has no epoch.
@@ -67,7 +69,8 @@ impl BatchTask {
 
     pub(super) fn new(gateway: Arc<Shared>, requests: Vec<Request>) -> BatchTask {
         let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
-        BatchTask { gateway, requests, deadline, team: None, contestant: None, awaited: None, is_unaimed: false }
+        let (team, contestant, awaited, is_unaimed, to_stage) = Default::default();
+        BatchTask { gateway, requests, deadline, team, contestant, awaited, is_unaimed, to_stage }
     }
 
     pub(super) fn of_team(gateway: Arc<Shared>, members: Vec<Request>, shares: Shares) -> BatchTask {
@@ -88,10 +91,12 @@ impl BatchTask {
         }
         match sealed {
             Ok((sliced, decision)) => {
-                let (epoch, to_seal) = (decision.epoch.0, began.elapsed().as_micros());
+                let epoch = decision.epoch.0;
+                let [to_stage, to_seal] = [self.to_stage, began.elapsed()].map(|it| it.as_micros());
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(self.deadline, self.answer(sliced, decision)).await;
-                tracing::trace!(target: "epochs", epoch, to_seal, took = began.elapsed().as_micros(), "answered");
+                let took = began.elapsed().as_micros();
+                tracing::trace!(target: "epochs", epoch, to_stage, to_seal, took, "answered");
             }
             Err(Unsealed::Failed(error)) => {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))
@@ -180,6 +185,7 @@ impl BatchTask {
         }
         let mut sliced = self.slice().await?;
         loop {
+            let began = Instant::now();
             let staged = timeout_at(self.deadline, self.stage_in_turn(&sliced, &mut turn)).await;
             let (roster, stagers) = match staged.unwrap_or_else(|_| Err(not_sealed().into())) {
                 Ok(staged) => staged,
@@ -188,6 +194,7 @@ impl BatchTask {
                     return Err(why);
                 }
             };
+            self.to_stage = began.elapsed();
             if let Some(departed) = departed.take().filter(|_| turn.is_some()) {
                 self.gateway.queue.gathering_for(&self.requests[0]).timing.observe(departed.elapsed());
             }
