@@ -29,10 +29,10 @@ fn every_promise_holds_with_relays_under_random_faults() {
 fn a_relay_gets_feeds_that_take_seconds_to_arrive() {
     let shape = Shape::new(["gc d d t"; 3]).with_sets(2).with_ordered_groups().with_memory(8 << 30);
     Simulation::run(0, shape, async |Simulation { cluster, .. }| {
-        cluster.regroup(GATEWAY, 6).await.unwrap().unwrap();
+        cluster.regroup(GATEWAY, 32).await.unwrap().unwrap();
         cluster.await_regrouped(GATEWAY).await;
         let writes = Vec::from_iter((0..30).map(|id| {
-            let keywords = Vec::from_iter((0..1000).map(|number| format!("{id}{number:0250}")));
+            let keywords = Vec::from_iter((0..190).map(|number| format!("{id}{number:0250}")));
             let action = Action::Index(format!(r#"{{"keywords":{keywords:?}}}"#).into());
             Write { expect: Expect::Nothing, action, ..Write::reissue("wide", id.to_string()) }
         }));
@@ -50,7 +50,7 @@ fn a_relay_gets_feeds_that_take_seconds_to_arrive() {
 fn groups_take_turns_at_a_large_record_wherever_it_comes_from() {
     let shape = Shape::new(["gc d t"; 3]).with_sets(1).with_ordered_groups().with_memory(768 << 20);
     Simulation::run(0, shape, async |Simulation { cluster, .. }| {
-        cluster.regroup(GATEWAY, 24).await.unwrap().unwrap();
+        cluster.regroup(GATEWAY, 32).await.unwrap().unwrap();
         cluster.await_regrouped(GATEWAY).await;
         let restore = async |id: &str, keywords: usize| {
             let keywords = Vec::from_iter((0..keywords).map(|number| format!("{number:0250}")));

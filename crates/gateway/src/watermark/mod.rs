@@ -38,7 +38,6 @@ const MAX_STALENESS: Duration = Duration::from_millis(4900);
 const IDLE_ROUND: Duration = Duration::from_millis(400);
 /// Enough for the longest round trips that speculation hides.
 const MAX_ROUNDS_AT_ONCE: usize = 6;
-const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const MAX_HEDGE: Duration = Duration::from_millis(200);
 /// A member that has just restarted answers pings, but holds its watermark back until that is safe. One that both
 /// others have outrun is asked last for this long.
@@ -276,7 +275,7 @@ impl Watermarks {
     /// Waits until an epoch is confirmed.
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
-            self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
+            self.wait_for_majority(epoch, MAX_HEDGE, Asker::Waiter).await;
             self.awaited.fetch_max(epoch.0, SeqCst);
         }
     }
@@ -472,8 +471,9 @@ impl Watermarks {
         let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
         let mut told = [None::<Tenures>; 3];
-        // Many reads share the cost of a third call, and are spared waiting for the slowest member.
-        let is_shared = asker == Asker::Round && (self.waves.are_full() || self.speculates());
+        // Many reads share the cost of a third call, and are spared waiting for the slowest member. A waiter could not tell a slow
+        // member from an epoch that is still under way.
+        let is_shared = asker == Asker::Waiter || self.waves.are_full() || self.speculates();
         let mut to_ask = if is_shared { members.len() } else { needed };
         loop {
             let request = self.request(highest, least, asker);

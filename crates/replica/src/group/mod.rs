@@ -72,7 +72,7 @@ impl<'a> Records<'a> {
     async fn fetch_unchecked(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
         let context = self.context;
         let group = self.group;
-        if let Some(relay) = relay_of(&context.coordinator.roster(), group) {
+        if let Some(relay) = relay_of(&context.host, &context.coordinator.roster(), group) {
             let set = ReplicaSet::Partition(relay);
             let request = ReadRelayed { group, first };
             let relayed = context.routes.ask_when_due(set, &request, Hedge::Feed, || context.is_sealed(first));

@@ -14,7 +14,7 @@ use crate::messages::{PassOn, PassedOn, ReadRelayed};
 use bytes::Bytes;
 use epochal_coordinator::{Report, Roster, majority};
 use epochal_model::{Epoch, GroupId, Grouping, Layout, NodeId, PartitionId, ReplicaSet};
-use epochal_platform::rpc::Peer;
+use epochal_platform::{Host, rpc::Peer};
 use epochal_routes::messages::Refusal;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +23,9 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::{Notify, watch};
 use tokio::time::{error::Elapsed, sleep, timeout};
 
+/// Among fewer groups nearly every version has a row in each. Their feeds are then so large that to send them twice costs more than
+/// the calls do. See journal/writes/where-an-edit-waits.md.
+const MIN_GROUPS: usize = 32;
 const RECORD_WAIT: Duration = Duration::from_secs(2);
 /// A pull that is given up begins again from nothing, so each may take twice as long as the last, up to this.
 const MAX_PULL_WAIT: Duration = Duration::from_secs(256);
@@ -33,11 +36,12 @@ const MEMBER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The partition whose nodes relay for a group. With few groups, or on nodes that hold documents, the extra step would
 /// cost more than it saves.
-pub(crate) fn relay_of(roster: &Roster, group: GroupId) -> Option<PartitionId> {
+pub(crate) fn relay_of(host: &Host, roster: &Roster, group: GroupId) -> Option<PartitionId> {
     let layout = roster.layout.as_ref()?;
     let apart = layout.replicas(ReplicaSet::Group(group)).iter().all(|&node| !roster.member(node).roles.documents);
     let Seat { groups, partition, .. } = seat_of(layout, group)?;
-    (apart && groups.count >= 2 * layout.partitions().count).then_some(partition)
+    let are_many = usize::from(groups.count) >= host.limit(MIN_GROUPS) && groups.count >= 2 * layout.partitions().count;
+    (apart && are_many).then_some(partition)
 }
 
 /// Where a group has been dealt. Each grouping is dealt out by itself.

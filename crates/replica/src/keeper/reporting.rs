@@ -16,9 +16,9 @@ use tokio::time::timeout;
 /// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
 pub(crate) const REPORT_AGAIN: Duration = Duration::from_millis(500);
 
-pub(crate) fn relay_for(roster: &Roster, set: ReplicaSet) -> Option<ReplicaSet> {
+pub(crate) fn relay_for(context: &Context, roster: &Roster, set: ReplicaSet) -> Option<ReplicaSet> {
     let ReplicaSet::Group(group) = set else { return None };
-    relay_of(roster, group).map(ReplicaSet::Partition)
+    relay_of(&context.host, roster, group).map(ReplicaSet::Partition)
 }
 
 pub(crate) fn report_of(
@@ -49,7 +49,7 @@ impl Keeper<'_> {
         let mut rosters = coordinator.rosters();
         progressed.notify_one();
         loop {
-            let relay = relay_for(&rosters.borrow_and_update(), self.set);
+            let relay = relay_for(self.context, &rosters.borrow_and_update(), self.set);
             let Some(relay) = relay else {
                 let durable = self.replica.durable();
                 progressed.notify_one();

@@ -76,7 +76,7 @@ impl Reporter {
     fn level(&self) -> Option<Epoch> {
         let roster = self.context.coordinator.roster();
         let supervisors = self.supervisors.read();
-        let direct = supervisors.iter().flatten().filter(|&(&set, _)| relay_for(&roster, set).is_none());
+        let direct = supervisors.iter().flatten().filter(|&(&set, _)| relay_for(&self.context, &roster, set).is_none());
         let epochs = direct.filter_map(|(_, supervisor)| supervisor.slot.read().replica()?.durable());
         let newest = epochs.clone().max()?;
         epochs.filter(|epoch| epoch.0 + MAX_LAG >= newest.0).min()
@@ -105,7 +105,7 @@ impl Reporter {
             let mut next_round = now + REPORT_PAST_RELAY;
             let mut reports = self.reports(registrations);
             reports.retain(|(replica, Report { set, durable, .. })| {
-                let is_relayed = relay_for(&roster, *set).is_some();
+                let is_relayed = relay_for(&self.context, &roster, *set).is_some();
                 let again = if is_relayed { REPORT_PAST_RELAY } else { REPORT_AGAIN };
                 let stands = told.get(set).is_some_and(|told| {
                     let is_same = told.replica.as_ptr() == Arc::as_ptr(replica);
@@ -130,7 +130,7 @@ impl Reporter {
                 }
             }
             if receipts.iter().any(Result::is_err) {
-                told.retain(|&set, _| relay_for(&roster, set).is_some());
+                told.retain(|&set, _| relay_for(&self.context, &roster, set).is_some());
                 sleep(RETRY).await;
                 continue;
             }
