@@ -143,12 +143,6 @@ impl Host {
         self.run(Priority::Normal, job).await
     }
 
-    /// Like [`Host::blocking`], for some milliseconds of computing that a write waits for. Where cores are short it
-    /// gives way to reads, which have a fifth of the time that writes have.
-    pub async fn behind_reads<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run(Priority::Reduced, job).await
-    }
-
     /// Like [`Host::blocking`], for long work that should give way to requests. Each job takes a thread of its own, so
     /// the caller bounds how many there are.
     pub async fn background<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -188,17 +182,6 @@ impl Host {
     pub async fn steadily<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let running = self.in_background.subscribe();
         self.run(Priority::Steady, move || (job(), running).0).await
-    }
-
-    /// From inside a job, does a part of it at normal priority, and waits for that. It is for the part that holds a
-    /// lock which requests need: a thread of lower priority may go a tenth of a second without a core.
-    pub fn unhindered(&self, part: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-        let (done, outcome) = std::sync::mpsc::sync_channel(1);
-        self.process.run_unhindered(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(part))))));
-        outcome
-            .recv()
-            .map_err(|_| io::Error::other("the process is ending"))?
-            .unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// How many threads [`Host::in_parallel`] can use, the caller's included.

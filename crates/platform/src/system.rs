@@ -40,10 +40,6 @@ pub(crate) trait Process: Send + Sync {
     fn expose(&self, bytes: Bytes) -> Bytes {
         bytes
     }
-    /// Has a job run at normal priority: here and now, unless the caller's is lower.
-    fn run_unhindered(&self, job: Box<dyn FnOnce() + Send>) {
-        job();
-    }
     /// See [`Host::parallelism`](crate::Host::parallelism).
     fn parallelism(&self) -> usize;
     /// Runs the job once for each number below `count`, in any order and on any threads, and waits for all.
@@ -55,7 +51,6 @@ pub(crate) trait Process: Send + Sync {
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
     Normal,
-    Reduced,
     Low,
     /// Only on cores that nothing else wants.
     Idle,

@@ -24,12 +24,6 @@ impl Jobs {
         self.host.blocking(move || (job(), running).0).await
     }
 
-    /// See [`Host::behind_reads`].
-    pub async fn run_behind_reads<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let running = self.running.clone().read_owned().await;
-        self.host.behind_reads(move || (job(), running).0).await
-    }
-
     /// Waits out the jobs that were left running, so that the files can be opened again or removed.
     pub async fn finish(&self) {
         drop(self.running.write().await);

@@ -36,8 +36,6 @@ pub(crate) struct Replica {
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
     pub jobs: Jobs,
-    /// Until then, applying does not give way to reads.
-    pub hurry_until: Mutex<Duration>,
     /// Of the epochs by which it is behind, while it is far behind.
     pub countdown: Countdown,
     /// Whether it was far behind as it began to apply its latest epoch.
@@ -116,7 +114,6 @@ impl Replica {
             joined_at,
             logged_at_start: logged,
             jobs: Jobs::new(host),
-            hurry_until: Mutex::default(),
             is_lagging: AtomicBool::new(false),
             countdown: Countdown::default(),
             gap: Mutex::default(),

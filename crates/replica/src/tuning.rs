@@ -71,23 +71,12 @@ pub mod reading {
     pub const BRIEF_WAIT: Duration = Duration::from_millis(12);
 }
 
-/// Where an epoch is applied, and how far that gives way to searches.
+/// Where an epoch is applied.
 pub mod applying {
-    use std::time::Duration;
-
     /// Larger records are applied on a thread of their own, so that searches need not wait.
     pub const INLINE_BYTES: usize = 24 << 10;
     /// So are those that turn out to cost more than this, which is a few milliseconds.
     pub const INLINE_COST: u64 = 8_000_000;
-    /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve
-    /// it.
-    pub const LATE: u64 = 2;
-    /// It also stops once an epoch has taken so long that way, and for so long. Such a job cannot be hurried when it
-    /// has begun.
-    pub const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
-    pub const HURRY_FOR: Duration = Duration::from_secs(2);
-    /// So a record of this size never gives way. It may take seconds, for which every later write waits.
-    pub const LONG_RECORD_BYTES: usize = 1 << 20;
     /// A group applies a record of up to this much on the worker that fetched it. That is about ten milliseconds' work.
     pub const GROUP_INLINE_BYTES: usize = 512 << 10;
 }

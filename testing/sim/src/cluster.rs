@@ -258,11 +258,6 @@ impl Cluster {
         nodes.iter().map(|&node| self.machines[node].bytes_sent()).sum()
     }
 
-    /// How many jobs have ever given way to reads, on all nodes.
-    pub fn jobs_behind_reads(&self) -> usize {
-        self.machines.iter().map(Machine::jobs_behind_reads).sum()
-    }
-
     /// Whether a node is a spare, or has been removed.
     pub fn is_off(&self, node: usize) -> bool {
         self.state.lock().off.contains(&node)

@@ -725,17 +725,3 @@ fn one_key_cannot_fill_the_line_of_costly_writes_or_put_others_at_its_end() {
         join(join_all(flood), bystander).await;
     });
 }
-
-/// No limit is shrunk, or the empty epochs that pass meanwhile could give way too, and be counted.
-#[test]
-fn only_a_short_epoch_gives_way_to_searches() {
-    Simulation::run(0, shape(1).with_memory(8 << 30), async |Simulation { cluster, .. }| {
-        create_index(cluster).await;
-        for (bytes, gives_way) in [(100_000, true), (2 << 20, false)] {
-            sleep(5 * SECOND).await;
-            let before = cluster.jobs_behind_reads();
-            time(cluster, GATEWAYS[0], vec![put("1", bytes)]).await;
-            assert_eq!(cluster.jobs_behind_reads() > before, gives_way, "{bytes}");
-        }
-    });
-}

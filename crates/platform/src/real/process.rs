@@ -4,7 +4,7 @@ use std::any::Any;
 use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{io, thread};
 
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{self, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use super::names::Names;
@@ -44,13 +44,6 @@ const LISTEN_BACKLOG: i32 = 4096;
 
 /// This leaves a thread a sixth of a normal one's share of a busy core: it gives way, but is never starved.
 const NICENESS: i32 = 8;
-
-/// Only its blocking threads are used. A thread cannot take back a priority that it gave up, so they are apart.
-static REDUCED: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut pool = runtime::Builder::new_current_thread();
-    let pool = pool.thread_name("reduced").on_thread_start(lower_thread_priority).build();
-    pool.expect("a runtime without drivers needs nothing from the system")
-});
 
 thread_local!(pub(super) static IS_LOWERED: Cell<bool> = const { Cell::new(false) });
 
@@ -92,7 +85,6 @@ impl Process for RealProcess {
         let runtime = self.runtime();
         match priority {
             Priority::Normal | Priority::Steady => start_at_normal_priority(runtime.clone(), job),
-            Priority::Reduced => drop(REDUCED.spawn_blocking(job)),
             Priority::Low | Priority::Idle => {
                 let slot = Arc::new(Mutex::new(Some(job)));
                 let run = move || slot.lock().take().map_or((), |job| job());
@@ -110,14 +102,6 @@ impl Process for RealProcess {
                 }
             }
         }
-    }
-
-    fn run_unhindered(&self, job: Box<dyn FnOnce() + Send>) {
-        if !IS_LOWERED.get() {
-            return job();
-        }
-        // A worker starts it, since a thread that this one started would inherit its priority.
-        self.runtime().spawn(async move { start_at_normal_priority(Handle::current(), job) });
     }
 
     fn parallelism(&self) -> usize {

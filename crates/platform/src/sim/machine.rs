@@ -35,7 +35,6 @@ pub(super) struct Hardware {
     pub fail_point: Mutex<Option<FailPoint>>,
     pub computing_time: Mutex<Duration>,
     pub wall_clock: Mutex<WallClock>,
-    pub jobs_behind_reads: Mutex<usize>,
     pub starvation: Mutex<Starvation>,
 }
 
@@ -107,7 +106,6 @@ impl Machine {
                 fail_point: Mutex::default(),
                 computing_time: Mutex::default(),
                 wall_clock: Mutex::new(WallClock { set_at: Duration::ZERO, set_to: Duration::ZERO, rate: 1 }),
-                jobs_behind_reads: Mutex::default(),
                 starvation: Mutex::default(),
             }),
             process: Arc::default(),
@@ -300,11 +298,6 @@ impl Machine {
     /// Whether that has yet to happen.
     pub fn will_starve(&self) -> bool {
         self.hardware.starvation.lock().looks_left.is_some()
-    }
-
-    /// How many jobs it has ever run [behind reads](Host::behind_reads).
-    pub fn jobs_behind_reads(&self) -> usize {
-        *self.hardware.jobs_behind_reads.lock()
     }
 
     /// All that it has ever sent to other machines.

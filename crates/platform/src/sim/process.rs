@@ -162,10 +162,9 @@ impl Process for SimProcess {
 
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
         let fate = &self.hardware.fate;
-        *self.hardware.jobs_behind_reads.lock() += usize::from(matches!(priority, Priority::Reduced));
         let slowness = self.hardware.drive.lock().delay / 2;
         let work = match priority {
-            Priority::Normal | Priority::Reduced => fate.latency(),
+            Priority::Normal => fate.latency(),
             Priority::Low | Priority::Idle | Priority::Steady => fate.millis(50),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);

@@ -25,9 +25,7 @@ use crate::keeper::poison::Poison;
 use crate::messages::ReadLog;
 use crate::partition::digests::{Divergence, Doubt};
 use crate::replica::Replica;
-use crate::tuning::applying::{
-    GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, LONG_RECORD_BYTES, MAX_TIME_BEHIND_READS,
-};
+use crate::tuning::applying::{GROUP_INLINE_BYTES, INLINE_BYTES, INLINE_COST};
 use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::Incarnation;
@@ -270,7 +268,7 @@ impl Keeper<'_> {
             let sealed = self.sealed();
             let began = host.now();
             self.replica.is_lagging.store(self.replica.is_far_behind(sealed), Relaxed);
-            self.apply_guarded(record, sealed).await?;
+            self.apply_guarded(record).await?;
             let (room, took) = ((began - fetched).as_micros(), (host.now() - began).as_micros());
             tracing::trace!(target: "epochs", set = %self.set, epoch = self.next_epoch().0, bytes, room, took, "applied");
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
@@ -312,7 +310,7 @@ impl Keeper<'_> {
         }
     }
 
-    async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
+    async fn apply_one(&self, record: Bytes) -> io::Result<()> {
         let is_partition = matches!(self.set, ReplicaSet::Partition(_));
         let inline_bytes = if is_partition { INLINE_BYTES } else { GROUP_INLINE_BYTES };
         let apply = self.applier(self.next_epoch());
@@ -326,21 +324,8 @@ impl Keeper<'_> {
             // A small record that is costly may add much.
             self.replica.store.room().await;
         }
-        let is_long = record.len() >= LONG_RECORD_BYTES;
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "the cost had no limit"));
-        let began = self.context.host.now();
-        let is_late = sealed.0 >= self.next_epoch().0 + LATE || began < *self.replica.hurry_until.lock();
-        if is_partition && !is_late && !is_long {
-            self.replica.jobs.run_behind_reads(job).await?;
-            let now = self.context.host.now();
-            if now > began + MAX_TIME_BEHIND_READS {
-                *self.replica.hurry_until.lock() = now + HURRY_FOR;
-            }
-            Ok(())
-        } else {
-            // A group holds one of the memtable's locks half of the time, so to give way to searches would only hold them up.
-            self.replica.jobs.run(job).await
-        }
+        self.replica.jobs.run(job).await
     }
 
     /// Whatever has arrived during one sync shares the next.

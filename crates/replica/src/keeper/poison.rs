@@ -137,7 +137,7 @@ impl Poison {
 
 impl Keeper<'_> {
     /// Applies the next epoch, unless that is poison.
-    pub(super) async fn apply_guarded(&self, record: Bytes, sealed: Epoch) -> Result<(), Halt> {
+    pub(super) async fn apply_guarded(&self, record: Bytes) -> Result<(), Halt> {
         let epoch = self.next_epoch();
         let deaths = self.poison.deaths_at(epoch);
         if self.poison.epoch() == Some(epoch) && !self.poison.is_pausing_at(epoch) {
@@ -152,7 +152,7 @@ impl Keeper<'_> {
         let outcome = if is_suspect || deaths > 0 {
             self.apply_counting_deaths(record, epoch, deaths).await
         } else {
-            self.apply_one(record, sealed).await
+            self.apply_one(record).await
         };
         match outcome {
             Ok(()) => Ok(self.clear_suspicion(epoch).await?),

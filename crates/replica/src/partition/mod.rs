@@ -176,7 +176,7 @@ impl Partition {
         changes.extend(transfer::unpack(&received)?);
         let ids = |index| items.get(&index).into_iter().flatten().map(|(item, _)| item.id);
         let packer = outgoing.map(|transfer| Packer::before(&self.replica, transfer, head.time, ids)).transpose()?;
-        self.store_changes(head, changes.clone())?;
+        self.replica.store.apply(&EpochHead { horizon: self.fit_to_flush(head.horizon), ..head.clone() }, &changes)?;
         *self.replica.fingerprint.lock() = sealed.fingerprints.0.own.map(|own| (head.epoch, own));
         let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
 
@@ -329,13 +329,6 @@ impl Partition {
         for old in gone {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
-    }
-
-    /// Fetches wait for the memtable meanwhile, so this part of applying must not give way to them.
-    fn store_changes(&self, head: &EpochHead, changes: Vec<(IndexId, Bytes)>) -> io::Result<()> {
-        let head = EpochHead { horizon: self.fit_to_flush(head.horizon), ..head.clone() };
-        let store = self.replica.store.clone();
-        self.replica.host.unhindered(move || store.apply(&head, &changes))
     }
 
     /// Takes each index's changes by group, and gives each group's.
