@@ -55,7 +55,9 @@ pub mod batches {
     /// A batch this large gains nothing by growing, and small requests should not wait behind it.
     pub const FULL_BATCH_BYTES: usize = 512 << 10;
     /// While this many smaller batches are on their way to being sealed, the next one grows.
-    pub const SMALL_BATCHES_AT_ONCE: usize = 1;
+    pub const SMALL_BATCHES_AT_ONCE: usize = 3;
+    /// Where epochs are closer together, there is only one.
+    pub const MIN_PERIOD_TO_OVERLAP: std::time::Duration = std::time::Duration::from_millis(15);
     /// A batch is timed by so many before it.
     pub const STAGINGS_REMEMBERED: usize = 16;
     /// In haste, it waits at most so long for the last one to be answered, and then so long for those clients' next requests.

@@ -1,9 +1,9 @@
 //! How often epochs are sealed, and how long writes wait for them.
 
 use epochal_model::{Action, Epoch, Expect, Write};
-use epochal_sim::{Shape, Simulation};
-use futures::future::join_all;
-use std::time::Duration;
+use epochal_sim::{Condition::SlowNetwork, Shape, Simulation};
+use futures::future::{join, join_all};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
@@ -64,6 +64,45 @@ fn a_large_cluster_seals_few_epochs_and_most_writes_catch_the_next() {
         assert!(epochs.len() <= 62, "{} epochs in three seconds", epochs.len());
         let median = median(times);
         assert!(median < PAUSE * 3 / 2, "the median write took {median:?}");
+    });
+}
+
+/// The first of each pair finds its gateway idle, and leaves at once.
+#[test]
+fn a_write_that_leaves_between_epochs_does_not_make_the_next_miss_one() {
+    const QUIET_GATEWAY: usize = 17;
+    const PAIRS: u32 = 40;
+    let zone = format!("gcd{}", " t".repeat(16));
+    Simulation::run(0, Shape::new([&zone; 3].map(String::as_str)).with_sets(1), async |simulation| {
+        let write_at = async |millis: u32, gateway| {
+            sleep(SECOND * millis / 1000).await;
+            simulation.client().write(gateway).await.unwrap()
+        };
+        let steady = join_all((0..600).map(|number| write_at(10 * number, GATEWAY)));
+        let pair = |number| join_all([200, 202].map(|millis| write_at(137 * number + millis, QUIET_GATEWAY)));
+        let (_, pairs) = join(steady, join_all((0..PAIRS).map(pair))).await;
+        let parted = pairs.iter().filter(|epochs| epochs[0] != epochs[1]).count() as u32;
+        assert!(parted <= PAIRS / 3, "{parted} of {PAIRS} pairs were in different epochs");
+    });
+}
+
+/// Staging and proposing take this gateway longer than a pause.
+#[test]
+fn a_distant_gateway_has_a_batch_in_nearly_every_epoch() {
+    const DISTANT_GATEWAY: usize = 17;
+    let zone = format!("gcd{}", " t".repeat(16));
+    Simulation::run(0, Shape::new([&zone; 3].map(String::as_str)).with_sets(1), async |simulation| {
+        let slow = simulation.cluster.impose(&[DISTANT_GATEWAY], &[SlowNetwork(Duration::from_millis(20))]);
+        let write_steadily = |gateway| {
+            join_all((0..500).map(move |number| async move {
+                sleep(SECOND * number / 100).await;
+                simulation.client().write(gateway).await.unwrap()
+            }))
+        };
+        let (near, distant) = join(write_steadily(GATEWAY), write_steadily(DISTANT_GATEWAY)).await;
+        let [near, distant] = [near, distant].map(|epochs| BTreeSet::from_iter(epochs).len());
+        assert!(distant > near * 4 / 5, "it wrote in {distant} epochs, and another in {near}");
+        simulation.cluster.lift(slow);
     });
 }
 

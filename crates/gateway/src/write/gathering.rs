@@ -8,6 +8,7 @@ use crate::write::batch::BatchTask;
 use crate::write::timing::Timing;
 use crate::write::{Queue, Request, portion_of};
 use epochal_model::cost::MAX_COST_OF_AN_EDIT;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -53,25 +54,37 @@ pub(crate) fn start_forming_batches(gateway: &Arc<Shared>) {
     }
 }
 
-/// Turns a queue into batches. A full one leaves at once. One that is not full needs a *turn*, which it holds until
-/// it is sealed. So the longer one takes to be sealed, the more requests the next one holds. Its [`Timing`] has it
-/// gather for as much of that time as it can.
+/// Turns a queue into batches. A full one leaves at once. One that is not full needs a *turn*, which it holds until it is sealed or
+/// the next is due. So the longer epochs take, the more requests a batch holds. Its [`Timing`] has it gather for as much of that
+/// time as it can.
 async fn form_batches(gateway: Arc<Shared>, queue: Arc<Gathering>) {
-    let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));
+    let coordinator = &gateway.coordinator;
+    let mut turns = Arc::new(Semaphore::new(1));
     let mut turn = None;
+    // The turns that have lapsed, of batches that may still be on their way.
+    let mut lapsed = Vec::<Arc<Semaphore>>::new();
+    let (mut is_on_time, mut lapses) = (true, None);
     loop {
         while let Some(requests) = queue.take(true) {
             gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
         }
         if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
-            gateway
-                .host
-                .spawn(run_round(gateway.clone(), queue.clone(), queue.timing.begin_round(), requests, turn.take()))
-                .detach();
+            lapses = queue.timing.later_departure(coordinator.next_seal(), Instant::now(), is_on_time);
+            let round = queue.timing.begin_round();
+            gateway.host.spawn(run_round(gateway.clone(), queue.clone(), round, requests, turn.take())).detach();
         }
+        // A turn that is left has found no request.
+        is_on_time = turn.is_none();
         tokio::select! {
             biased;
             granted = next_turn(&gateway, &queue, &turns), if turn.is_none() => turn = granted,
+            Some(()) = OptionFuture::from(lapses.map(sleep_until)), if turn.is_none() => {
+                lapses = None;
+                lapsed.retain(|turn| turn.available_permits() == 0);
+                if lapsed.len() + 1 < SMALL_BATCHES_AT_ONCE && !coordinator.is_hasty() {
+                    lapsed.push(std::mem::replace(&mut turns, Arc::new(Semaphore::new(1))));
+                }
+            }
             () = queue.arrived.notified() => {}
         }
     }

@@ -4,10 +4,15 @@
 //! had just missed it would wait for two. So it leaves as late as it can, and as a rule still be staged before the next seal.
 //! If staging is unusually slow, the leader waits a little for a gateway that writes steadily.
 //!
+//! The last batch may not have been sealed by then: staging is slow, or it left between two departures since no request had been
+//! waiting. The next leaves all the same, at the time that the pace of recent epochs suggests. Otherwise the gateway would be in only
+//! every second epoch.
+//!
 //! While the leader is in haste, a batch leaves once the last has been answered and its clients have come back. All clients then
 //! share each epoch, and no sync of one epoch waits behind another's.
 
-use crate::tuning::batches::{STAGINGS_REMEMBERED, WAIT_FOR_ANSWERS, WAIT_FOR_CLIENTS};
+use crate::tuning::batches::{MIN_PERIOD_TO_OVERLAP, STAGINGS_REMEMBERED, WAIT_FOR_ANSWERS, WAIT_FOR_CLIENTS};
+use epochal_model::Epoch;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
@@ -16,6 +21,8 @@ use tokio::time::Instant;
 pub(super) struct Timing {
     /// How long the latest small batches took to be staged.
     stagings: Mutex<VecDeque<Duration>>,
+    /// The epochs of the latest batches, each with when its verdict came.
+    seals: Mutex<VecDeque<(Epoch, Instant)>>,
     round: Mutex<Round>,
 }
 
@@ -31,6 +38,12 @@ impl Timing {
     pub fn observe(&self, staging: Duration) {
         let mut latest = self.stagings.lock();
         latest.push_front(staging);
+        latest.truncate(STAGINGS_REMEMBERED);
+    }
+
+    pub fn observe_seal(&self, epoch: Epoch, now: Instant) {
+        let mut latest = self.seals.lock();
+        latest.push_front((epoch, now));
         latest.truncate(STAGINGS_REMEMBERED);
     }
 
@@ -60,6 +73,23 @@ impl Timing {
         let mut latest = Vec::from(self.stagings.lock().clone());
         latest.sort();
         next_seal.checked_sub(2 * latest.get(latest.len() / 2).copied().unwrap_or_default())
+    }
+
+    /// When the batch after one that leaves `now` is due, if epochs keep their pace. `None` if a verdict comes about as soon.
+    pub fn later_departure(&self, next_seal: Instant, now: Instant, is_on_time: bool) -> Option<Instant> {
+        let period = self.period().filter(|&period| period >= MIN_PERIOD_TO_OVERLAP)?;
+        // Each verdict shifts the times a little, which must not make two departures of one.
+        let earliest = if is_on_time { now + period / 2 } else { now };
+        let departure = self.departure(next_seal)?;
+        let periods = earliest.saturating_duration_since(departure).div_duration_f64(period).ceil();
+        Some(departure + period.mul_f64(periods))
+    }
+
+    /// The mean time from one epoch to the next.
+    fn period(&self) -> Option<Duration> {
+        let latest = self.seals.lock();
+        let (&(last, ended), &(first, began)) = latest.front().zip(latest.back())?;
+        (ended - began).checked_div(last.0.checked_sub(first.0)?.try_into().ok()?)
     }
 }
 

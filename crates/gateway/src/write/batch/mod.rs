@@ -230,7 +230,13 @@ impl BatchTask {
                     self.unstage(&sliced);
                     return Err(refusal.into());
                 }
-                Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
+                Ok(Verdict::Decided(decision)) => {
+                    if turn.is_some() {
+                        let timing = &self.gateway.queue.gathering_for(&self.requests[0]).timing;
+                        timing.observe_seal(decision.epoch, Instant::now());
+                    }
+                    return Ok((sliced, decision));
+                }
                 Ok(Verdict::StagerRestarted) => self.reopen_claims(),
                 Ok(Verdict::StagerMoved(roster)) => {
                     self.gateway.coordinator.learn_roster(Some(roster));
