@@ -2,8 +2,8 @@
 
 use epochal_platform::Host;
 
-/// Some milliseconds' work. For less, waking other threads costs more than it saves.
-const MIN_PARALLEL_BYTES: usize = 512 << 10;
+/// About ten milliseconds' work. For less, other threads cost more than they save, since they take their cores from searches.
+const MIN_PARALLEL_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Threads<'a>(Option<&'a Host>);
