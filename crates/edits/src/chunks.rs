@@ -10,6 +10,7 @@
 
 use crate::budget::{Budget, Payer};
 use crate::edit::{Edited, Editor};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::Portion;
 use epochal_model::{Action, EpochHead, Index, Seq};
 use epochal_platform::Host;
@@ -20,6 +21,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The least [`weight`] of a chunk, on average: some 500 listings. Smaller ones share too few terms in their feeds.
 const CHUNK_WEIGHT: usize = 22_000_000;
+/// From cluster version 10, the first few chunks may be as light as this. Every edit waits for its epoch's slowest partition, and
+/// on one thread that was the longest of its steps.
+const LIGHT_CHUNK_WEIGHT: usize = 9_000_000;
+const MAX_LIGHT_CHUNKS: u64 = 3;
 /// With the default of four partitions, this is work for 32 cores.
 pub(crate) const MAX_CHUNKS: usize = 8;
 /// A request with up to so many writes here is never cut, and so numbers its versions consecutively. Larger ones would
@@ -45,7 +50,7 @@ impl Editor<'_> {
         items: &[(&ItemRef, Payer)],
         budget: &mut Budget,
     ) -> Edited {
-        let Some(chunks) = cut(host, first_seq, items) else {
+        let Some(chunks) = cut(host, head, first_seq, items) else {
             return self.edit_chunk(host, (index, head), before, first_seq, items, budget);
         };
         if let Some(oversight) = &mut self.oversight {
@@ -94,10 +99,19 @@ fn weight(item: &ItemRef) -> u64 {
 
 /// `None` if the writes are one chunk. Otherwise each is a stretch of them, but for those that follow a [leader](leaders)
 /// to an earlier one. So new documents get their seqs in the order in which they were sent.
-fn cut<'a>(host: &Host, mut next_seq: Seq, items: &[(&'a ItemRef<'a>, Payer)]) -> Option<Vec<Chunk<'a>>> {
+fn cut<'a>(
+    host: &Host,
+    head: &EpochHead,
+    mut next_seq: Seq,
+    items: &[(&'a ItemRef<'a>, Payer)],
+) -> Option<Vec<Chunk<'a>>> {
     let total: u64 = items.iter().map(|(item, _)| weight(item)).sum();
     // A simulation shrinks the limit for all of its nodes alike.
-    let count = (total / host.limit(CHUNK_WEIGHT) as u64).min(MAX_CHUNKS.min(items.len()) as u64);
+    let of_weight = |weight| total / host.limit(weight) as u64;
+    let max_light = if head.cluster_version.0 >= ClusterVersion::V10 { MAX_LIGHT_CHUNKS } else { 0 };
+    let count = of_weight(CHUNK_WEIGHT)
+        .max(of_weight(LIGHT_CHUNK_WEIGHT).min(max_light))
+        .min(MAX_CHUNKS.min(items.len()) as u64);
     if count < 2 {
         return None;
     }
