@@ -19,8 +19,8 @@ pub mod pace {
     /// An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
     pub const MAX_PAUSE: Duration = Duration::from_millis(70);
     /// A large cluster draws its pause out only while that and an epoch's mean transit take no longer together.
-    /// An edit takes about as long, and the slowest in a hundred take 1.6 times that.
-    pub const MAX_PAUSE_AND_TRANSIT: Duration = Duration::from_millis(140);
+    /// With its staging and the notice, an edit takes a fifth longer, and the slowest in a hundred take 1.6 times that.
+    pub const MAX_PAUSE_AND_TRANSIT: Duration = Duration::from_millis(115);
     /// A pause is drawn out by half for a gateway that is late, but by no more than this, since it may have died.
     pub const MAX_WAIT_FOR_REGULARS: Duration = Duration::from_millis(15);
     /// The requests a second at which the pause is longest.

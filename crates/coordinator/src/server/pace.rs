@@ -171,7 +171,7 @@ mod tests {
             let (load, transit) = (Load { requests, ..Load::default() }, Duration::from_millis(transit));
             load.pause_while_edits_have_room(transit, size).as_millis()
         };
-        assert_eq!([40, 70, 90, 300].map(|transit| pause(54, 6000.0, transit)), [70, 70, 50, 0]);
+        assert_eq!([20, 45, 65, 300].map(|transit| pause(54, 6000.0, transit)), [70, 70, 50, 0]);
         assert_eq!([pause(54, 300.0, 40), pause(12, 6000.0, 40)], [7, 0]);
     }
 
