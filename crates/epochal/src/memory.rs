@@ -3,8 +3,11 @@
 use epochal_platform::huge_pages;
 use epochal_platform::paging::{self, MemoryUse};
 use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// Below this, what every node needs leaves no room for the shares.
@@ -247,12 +250,28 @@ impl PurgePolicy {
 
 /// What is resident, other than files. Only Linux says.
 fn anonymous_bytes() -> Option<usize> {
-    bytes_of(&std::fs::read_to_string("/proc/self/status").ok()?, "RssAnon:")
+    // To open and read `status` instead would be a quarter of all that an idle node does.
+    static COUNTS: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut line = [0; 128];
+    let len = COUNTS.as_ref()?.read_at(&mut line, 0).ok()?;
+    let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(|count| count.parse::<usize>().ok());
+    let (resident, of_files) = (pages.next()??, pages.next()??);
+    Some(resident.saturating_sub(of_files) * rustix::param::page_size())
 }
 
 fn bytes_of(listing: &str, label: &str) -> Option<usize> {
     let kibibytes = listing.lines().find_map(|line| line.strip_prefix(label))?.trim().strip_suffix(" kB")?;
     Some(kibibytes.parse::<usize>().ok()? << 10)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_memory_of_the_process_is_what_its_status_says() {
+    let touched = std::hint::black_box(vec![1_u8; 256 << 20]);
+    let status = || bytes_of(&std::fs::read_to_string("/proc/self/status").unwrap(), "RssAnon:").unwrap();
+    // Other tests allocate meanwhile.
+    let agrees = |_| anonymous_bytes().unwrap().abs_diff(status()) < touched.len() / 64;
+    assert!((0..100).any(agrees));
 }
 
 #[test]
