@@ -45,6 +45,9 @@ struct Arguments {
     /// The writes in an epoch of edits.
     #[arg(long, default_value_t = 1500)]
     editing: usize,
+    /// There are always four partitions.
+    #[arg(long, default_value_t = 4)]
+    groups: u16,
     /// How many threads a replica may use. What the others do for it counts as background.
     #[arg(long, default_value_t = 1)]
     threads: usize,
@@ -59,13 +62,15 @@ fn main() -> Result<()> {
     runtime.block_on(run(arguments))
 }
 
-async fn run(Arguments { listings, edits, workload, loading, editing, cluster_version, .. }: Arguments) -> Result<()> {
+async fn run(
+    Arguments { listings, edits, workload, loading, editing, groups, cluster_version, .. }: Arguments,
+) -> Result<()> {
     let workload = Workload::read(&workload)?;
     let market = Market { workload: Workload { listings, ..workload } };
     rayon::ThreadPoolBuilder::new().num_threads(NODES).build_global()?;
 
     let directory = tempfile::tempdir()?;
-    let mut zone = Zone::open(&Host::real(directory.path())?, ClusterVersion(cluster_version)).await?;
+    let mut zone = Zone::open(&Host::real(directory.path())?, groups, ClusterVersion(cluster_version)).await?;
     let load = |id| item(id, Action::Index(wire::document(&market, id, 0).unwrap_or_default().into()));
     zone.measure("load", (0..listings).into_par_iter().map(load).collect(), (loading, LOADING_MILLIS)).await?;
 
@@ -97,7 +102,7 @@ struct Zone {
 }
 
 impl Zone {
-    async fn open(host: &Host, version: ClusterVersion) -> Result<Zone> {
+    async fn open(host: &Host, group_count: u16, version: ClusterVersion) -> Result<Zone> {
         let open = async |name: String, searched| {
             let options = Options {
                 searched,
@@ -113,6 +118,8 @@ impl Zone {
         let mut groups = Vec::new();
         for node in 0..NODES {
             partitions.push((open(format!("partition-{node}"), false).await?, Editor::default()));
+        }
+        for node in 0..group_count {
             groups.push(open(format!("group-{node}"), true).await?);
         }
         let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
@@ -120,7 +127,7 @@ impl Zone {
             id: IndexId(0),
             name: "listings".into(),
             shards: 240,
-            groups: Grouping::founding(NODES as u16),
+            groups: Grouping::founding(group_count),
             regrouping: None,
             schema,
             splits: Vec::new(),
