@@ -226,6 +226,12 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     hint(items.as_ptr().wrapping_add(index).cast());
 }
 
+/// The same for the room a little past some items. The processor foresees that for a few dozen lists, and an epoch's feeds are hundreds.
+#[inline]
+pub fn prefetch_for_appending<T>(items: &[T]) {
+    hint(items.as_ptr_range().end.cast::<u8>().wrapping_add(128));
+}
+
 /// The same for the line that has one byte of something large.
 #[inline]
 pub fn prefetch_within<T>(item: &T, byte: usize) {

@@ -1,7 +1,7 @@
 //! The [companions](crate::companions) of some changes' rows.
 
 use crate::RowId;
-use crate::codec::{Reader, put_varint};
+use crate::codec::{Reader, prefetch, prefetch_for_appending, put_varint};
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -19,6 +19,9 @@ impl<'a> TextChanges<'a> {
         self.ends.resize(row as usize + 1, self.bytes.len());
         self.bytes.to_mut().extend_from_slice(text);
         self.ends[row as usize] = self.bytes.len();
+        // The next text is likely to be about as long.
+        [64, 128].into_iter().for_each(|ahead| prefetch(&self.bytes, self.bytes.len() + ahead));
+        prefetch_for_appending(&self.ends);
     }
 
     /// About how many bytes [`put`](Self::put) appends.

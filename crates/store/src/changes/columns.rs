@@ -2,7 +2,7 @@
 
 use super::{CONSTANT, ONE_FOR_EACH_ROW, SPARSE};
 use crate::RowId;
-use epochal_segment::codec::{put_signed, put_varint};
+use epochal_segment::codec::{prefetch_for_appending, put_signed, put_varint};
 use epochal_segment::column::ColumnKey;
 use epochal_segment::interner::{Interner, Key};
 
@@ -31,6 +31,7 @@ impl ColumnWriter {
         if !self.owners.is_empty() || row as usize != self.values.len() {
             self.push_owner(row);
         }
+        prefetch_for_appending(&self.values);
         self.values.push(value);
     }
 

@@ -5,7 +5,7 @@
 
 use crate::RowId;
 use epochal_model::{Head, Headed};
-use epochal_segment::codec::{Shape, put_short_term, put_term, put_varint};
+use epochal_segment::codec::{Shape, prefetch_for_appending, put_short_term, put_term, put_varint};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -54,6 +54,7 @@ impl Mentions {
     #[inline(always)]
     pub fn push(&mut self, Headed { head, bytes }: Headed<'_>, mention: Mention) {
         let number = mention.pack().filter(|_| head.is_whole()).unwrap_or_else(|| self.push_unusual(bytes, mention));
+        prefetch_for_appending(&self.order);
         self.order.push(head.numbered(number));
     }
 
