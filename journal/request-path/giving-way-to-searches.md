@@ -4,7 +4,7 @@
 > behind.
 >
 > **Since then.** The pause [is gone](striped-memtables.md). Work that holds the memtable's lock [runs at normal priority](../overload/a-share-for-applying.md#a-surge-of-everything-again), and profile-guided
-> optimisation [was built](../search/fixed-costs.md#what-was-changed).
+> optimisation [was built](../search/fixed-costs.md#what-was-changed). Partitions [no longer give way](../writes/where-an-edit-waits.md).
 
 **The problem.** At 17,000 searches a second the searches' p99 was 93 ms, while 14% of the machine was idle. So capacity was
 being lost to waiting as well as to work.

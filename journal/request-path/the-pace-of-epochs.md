@@ -48,4 +48,4 @@ With a pause of 50 ms, a transit of 14 and staging of 3, the edits' p99 was 120 
 And one that left late and missed waited for a second pause. A batch now leaves twice the *median* before the seal, and the leader waits up to half a pause, and at most 15 ms, for a gateway that has written in 31 of the last 32 epochs.
 The slots that compared this with the old timing were in the spoilt runs, so its gain by itself is reasoned and not measured. With it, the quiet runs above had a p99 of one pause and the transit, plus 20 to 50 ms.
 
-A second small batch under way was not built. It would add slices and syncs, and the writes of the late batch would wait all the same.
+A second small batch under way was not built. It would add slices and syncs, and the writes of the late batch would wait all the same. [At true size that was wrong](../writes/where-an-edit-waits.md).
