@@ -29,7 +29,7 @@ impl Pool {
     pub fn run(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
         // SAFETY: the reference is used only under the lock's read guard, and is taken out under its write guard before this
         // returns. Nothing unwinds in between, as all panics are caught.
-        let lent = unsafe { std::mem::transmute::<&(dyn Fn(usize) + Sync), Job>(job) };
+        let lent = unsafe { std::mem::transmute::<&(dyn Fn(usize) + Sync), Lent>(job) };
         let work = Arc::new(Work { job: RwLock::new(Some(lent)), count, next: 0.into(), panic: Mutex::default() });
         work.catching(|| {
             while let Some(number) = work.take() {
@@ -47,12 +47,12 @@ impl Pool {
     }
 }
 
-type Job = &'static (dyn Fn(usize) + Sync);
+type Lent = &'static (dyn Fn(usize) + Sync);
 
 /// What a caller shares with its helpers.
 struct Work {
     /// `None` once the caller has returned.
-    job: RwLock<Option<Job>>,
+    job: RwLock<Option<Lent>>,
     count: usize,
     next: AtomicUsize,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
