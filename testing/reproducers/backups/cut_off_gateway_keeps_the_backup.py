@@ -11,9 +11,12 @@ from backed_cluster import *
 
 def body(c):
     # An access key of its own lets the store tell this gateway's connections from the others'.
-    path = f"{c.home}/s3.toml"
-    clients = open(path).read().replace('"a"', '"first"')
-    open(path, "w").write(clients)
+    # It is in a file of its own, since every gateway reads its file again each second.
+    shared, own, settings = f"{c.home}/s3.toml", f"{c.home}/first.toml", f"{c.dir}/config/a1.toml"
+    clients, before = open(shared).read().replace('"a"', '"first"'), open(settings).read()
+    assert shared in before and "first" in clients
+    open(os.open(own, os.O_WRONLY | os.O_CREAT, 0o600), "w").write(clients)
+    open(settings, "w").write(before.replace(shared, own))
     c.kill("a1"), c.start("a1")
     assert until(c.is_green, 30)
     c.repository("vault", "s3", continuous=True)

@@ -1,0 +1,1 @@
+../reproducers/shared/rig.py
