@@ -20,3 +20,8 @@ These changes had landed without a second reader. One who wrote none of them rea
 | The story of the member that is cut off, after the courier (`831016be`) | As strict as it first was, for both timings. |
 | `member_that_missed_a_successor_answers_stale.py`, unchanged | **Its trigger has moved,** since the log's `Following` now comes only with the vote. With the old moment, which is now `Returning`, nothing was served for 70 s on `1541d6b0`. The contract counts a member as out until it votes, so that is two members out. The courier has made the window short, and has not closed it. |
 | `await_serving_as_advised` in `testing/sim/src/cluster.rs` | Less strict in one case, in which the old test asked for more than the manual promises: a member that is both wiped and moved beside a vacant seat. It waits the old 30 s first, acts only on the status's own advice for that member, and then requires recovery. |
+| Two stories of `testing/sim/tests/relays.rs`, which regroup to 32 | As strict. The first sends the same bytes, and the random story still has relays, since its limits shrink. |
+| `an_operators_word_also_reaches…` in `crates/consensus/tests/sim/seats.rs` | As strict. It reaches the suspended seat by a hung disk, and asserts the same. |
+| `a_write_that_leaves_between_epochs…` in `testing/sim/tests/pace.rs` (`e3205f44`) | **Less strict.** Half of the pairs may be parted, where a third might. It is a test of pacing, and has no fault. |
+| The twin in `crates/jobs/tests/vectors` (`c0b6ed79`) | Still exact, but less independent: it takes each vector's cell from the product's own events, so it would follow a vector that was filed in a far cell. `vectors_are_lost_in_a_retraining.py` covers that from outside. The new story requires a dropped region only after its faults. |
+| `crates/store/tests/store/attachments.rs` | Stricter. A row has several terms, each with its own attachment. |

@@ -85,6 +85,12 @@ def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> lis
         case "shadow":
             old = program_of(LAST_RELEASE)
             return [Job(suite, [*WITH_OWN_NETWORK, *script("shadow/run", old, "--upgrade-from", old, "--seed", str(seed))], 240)]
+        case "stages":
+            old, size = program_of(LAST_RELEASE), ["--groups", "1", "--listings", "130000", "--seconds", "180"]
+            return [Job(suite, [*WITH_OWN_NETWORK, *script("shadow/run", old, "--upgrade-from", old, "--stages", *size, "--seed", str(seed))], 360)]
+        case "succession":
+            command = script("succession/run", "--upgrade-from", program_of(LAST_RELEASE), "--seed", str(seed))
+            return [Job(suite, [*WITH_OWN_NETWORK, *command], 300)]
         case "differential":
             command = [str(ROOT / "testing/differential/run"), "--seed", str(seed)]
             return [Job(suite, command, 180, share=0.5, environment={"EPOCHAL": program, "PORT": str(port)})]

@@ -11,7 +11,7 @@ import re
 
 from rig import Cluster, glob, os, say, shutil, signal, until
 
-SIZE, NODES = 2_300_000, ["a1", "b1", "c1"]
+SIZE, NODES = 3_000_000, ["a1", "b1", "c1"]
 
 
 def files(cluster, name):
@@ -34,7 +34,7 @@ def body(cluster):
     cluster.must("PUT", "/shop", {"mappings": {"properties": {"n": {"type": "integer"}}}, "settings": {"number_of_shards": 1}})
     for first in range(0, SIZE, 50_000):
         send(cluster, "".join(f'{{"index":{{"_id":"{n}"}}}}\n{{"n":{n}}}\n' for n in range(first, first + 50_000)))
-    doomed, dead = iter(random.Random(1).sample(range(SIZE), 300_000)), []
+    doomed, dead = iter(random.Random(1).sample(range(SIZE), 900_000)), []
 
     def delete(count):
         dead.extend(next(doomed) for _ in range(count))
@@ -51,12 +51,12 @@ def body(cluster):
                 return f"{name} has {found['hits']['total']} of {SIZE - len(dead)}, and {back} of the deleted"
 
     def have_files(unlike=()):
-        delete(20)
+        delete(2000)
         return all(len(now := files(cluster, name)) == 2 and not set(now) & set(unlike) for name in NODES)
 
     for _ in range(4):
         delete(20_000)
-    assert until(have_files, 120, 1), "no such file was written"
+    assert until(have_files, 120, 1), [files(cluster, name) for name in NODES]
     old = files(cluster, "a1")
     for path in old:
         shutil.copy(path, f"{cluster.dir}/{path.split('/')[-3]}")
