@@ -256,7 +256,7 @@ async fn train(
     let sample = gateway.read(Tended::FRESH, sample).await?.value;
     let mut namer = Namer::new(survey, of.field);
     let run = move || training.run(of.space, &sample, |cells| namer.name(cells));
-    Ok(gateway.0.host.behind_reads(run).await)
+    Ok(gateway.0.host.background(run).await)
 }
 
 /// Gives new cells the lowest numbers that are free, and each region one shard. A search then asks fewer groups.
