@@ -79,8 +79,7 @@ pub struct Gateway(
     Option<Duration>,
     Option<read::sight::Sight>,
     Option<Arc<epochal_model::IdempotencyKey>>,
-    /// See [`Gateway::at_present`].
-    bool,
+    replication::Caller,
 );
 
 struct Shared {
@@ -150,7 +149,7 @@ impl Gateway {
             name,
             ids_made: AtomicU64::new(0),
         });
-        let gateway = Gateway(shared, None, None, None, false);
+        let gateway = Gateway(shared, None, None, None, replication::Caller::Client);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.at_present().tend_hot_terms()).detach();
         host.spawn(stalls::watch(gateway.0.clone())).detach();

@@ -14,10 +14,23 @@ use tokio::time::{Instant, sleep, timeout_at};
 /// How often a read looks for the source's epoch that it waits for.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
+/// Whose reads a gateway makes. It matters only on a follower, and on a fenced source.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Caller {
+    Client,
+    Job,
+    Cluster,
+}
+
 impl Gateway {
+    /// One that needs no `min_epoch` on a follower or on a fenced source, whose backup must go on.
+    pub fn for_job(&self) -> Gateway {
+        Gateway { 4: Caller::Job, ..self.clone() }
+    }
+
     /// One for the cluster's own work. Even on a follower it reads the present, which may be no epoch of the source.
     pub fn at_present(&self) -> Gateway {
-        Gateway { 4: true, ..self.clone() }
+        Gateway { 4: Caller::Cluster, ..self.clone() }
     }
 
     /// With every change that has been acknowledged. A promotion that is not confirmed yet is waited for.
@@ -61,7 +74,13 @@ impl Gateway {
 
     #[inline]
     pub(crate) fn needs_sync_point(&self, view: &View) -> bool {
-        !self.4 && view.catalog.replication.0.following_at(view.epoch).is_some()
+        self.4 != Caller::Cluster && view.catalog.replication.0.following_at(view.epoch).is_some()
+    }
+
+    /// Whether its answers are stale because the cluster's successor may have acknowledged later writes.
+    #[inline]
+    pub(crate) fn is_superseded(&self, view: &View) -> bool {
+        self.4 == Caller::Client && view.catalog.replication.0.fenced.is_some()
     }
 
     /// Gives no sync point, and a fresh view, if the follower is promoted meanwhile.
@@ -71,7 +90,7 @@ impl Gateway {
         min_epoch: Option<Epoch>,
     ) -> Result<(View, Option<SyncPoint>), Error> {
         while let Some(following) = view.catalog.replication.0.following_at(view.epoch) {
-            if min_epoch.is_none() && !following.allows_stale_reads {
+            if min_epoch.is_none() && self.4 == Caller::Client && !following.allows_stale_reads {
                 return Err(ErrorKind::Unavailable.because(
                     "this cluster is a follower, whose answers are stale; give a [min_epoch], which may be 0",
                 ));
@@ -87,11 +106,17 @@ impl Gateway {
     }
 
     pub(crate) async fn pin_for_slow_read(&self, by: Instant) -> Result<Pin, Error> {
-        match self.4 && self.known_replication().follower().is_some() {
+        match self.4 == Caller::Cluster && self.known_replication().follower().is_some() {
             true => self.0.open_pin(Intent::PinPresent(by - Instant::now(), self.0.host.random()), by).await,
             false => self.0.open_own_pin(by - Instant::now(), by).await,
         }
     }
+}
+
+pub(crate) fn superseded() -> Error {
+    ErrorKind::Unavailable.because(
+        "this cluster is fenced, because its follower has taken its place; read there, or give a [min_epoch], which may be 0",
+    )
 }
 
 impl Reader {

@@ -63,11 +63,11 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
         let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
         let next_page = |reader| async move { own_fault(page(&reader, name, cluster, start, slice, size).await) };
         let read = request.read(options, next_page).await?;
-        if read.stale && read.expiry.is_none() {
+        if read.stale && request.gateway.known_replication().follower().is_some() {
             return Err(Failure::illegal("a follower has no feed until it is promoted; read its source's"));
         }
-        // A cursor may be ahead of a stale epoch, and a floor behind.
-        if read.stale {
+        // A cursor may be ahead of a stale epoch, and a floor behind. But a fenced cluster's feed can be read to its end.
+        if read.stale && (read.expiry.is_some() || request.gateway.known_replication().fenced.is_none()) {
             return Err(ErrorKind::Unavailable
                 .because("this gateway is cut off from the majority; try another")
                 .into());

@@ -44,7 +44,7 @@ impl Sent {
         deadline: Deadline,
     ) -> Result<Sent> {
         let line = request.method.parse().ok().zip(request.path.parse().ok()).ok_or_else(Failure::panic)?;
-        let (headers, warnings) = Default::default();
+        let (gateway, (headers, warnings)) = (gateway.for_job(), Default::default());
         Ok(Sent { gateway, account, deadline, request, line, owner, application, headers, warnings })
     }
 

@@ -49,8 +49,7 @@ async fn count_all(gateway: &Gateway, wanted: &BTreeSet<IndexId>) -> Counts {
         });
         Ok(join_all(counts.collect::<Vec<_>>()).await)
     };
-    let min_epoch = gateway.known_replication().follower().map(|_| epochal_model::Epoch(0));
-    let options = ReadOptions { min_epoch, pin: None, timeout: 2 * TIMEOUT };
-    let counted = gateway.read(options, count_each).await.map(|read| read.value).unwrap_or_default();
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: 2 * TIMEOUT };
+    let counted = gateway.for_job().read(options, count_each).await.map(|read| read.value).unwrap_or_default();
     wanted.iter().map(|&id| (id, None)).chain(counted).collect()
 }

@@ -156,7 +156,7 @@ pub struct PinInfo {
     pub is_of_scroll: Since<8, bool>,
     /// The application whose share it counts against. The default one has no limit but that of all.
     pub holder: Since<9, Option<epochal_model::Application>>,
-    /// The source's epoch, if it keeps a follower's [sync point](crate::SyncPoint).
+    /// The source's epoch, if it keeps a follower's [sync point](crate::SyncPoint). A fenced cluster's has its own.
     pub source_epoch: Since<10, Option<Epoch>>,
 }
 

@@ -253,7 +253,9 @@ impl State {
     pub(super) fn close_pins_of_deleted_indexes(&mut self) {
         let catalog = self.catalog.clone();
         let is_gone = |id| !catalog.current().any(|index| index.id == id);
-        for info in catalog.pins.iter().filter(|info| info.index.is_some_and(is_gone)) {
+        // A follower deletes all of its indexes when it loads again, so its pins outlive them.
+        let is_own = |info: &&crate::PinInfo| info.shown_epoch() == info.pin.epoch;
+        for info in catalog.pins.iter().filter(is_own).filter(|info| info.index.is_some_and(is_gone)) {
             self.close_pin(info.pin);
         }
     }

@@ -431,7 +431,7 @@ impl State {
             }
             Intent::OpenPointInTime { index, keep_alive, token, now, others, holder } => {
                 let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), holder.0)?;
-                if let (Outcome::Opened(pin), Some(others)) = (&opened, others.0) {
+                if let (Outcome::Opened(pin), Some(others), None) = (&opened, others.0, self.point_to_pin()?) {
                     self.kept_by_pins.0.insert(*pin, others);
                 }
                 Ok(opened)

@@ -40,7 +40,9 @@ impl State {
             opened: Since(opened),
             is_of_scroll: Since(is_of_scroll),
             holder: Since(holder),
-            source_epoch: Since(point.map(|point| point.source_epoch)),
+            source_epoch: Since(
+                point.map(|point| point.source_epoch).or(self.catalog.replication.0.fenced.and(Some(epoch))),
+            ),
         })
     }
 

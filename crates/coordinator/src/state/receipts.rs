@@ -63,7 +63,7 @@ impl State {
             // A receipt may be younger than its key.
             let application = Since(self.place_of(key.with_body(), key).application);
             let repeat = self.receipt_of(key).map(|receipt| Repeat::Of(receipt.changed, application));
-            return repeat.or_else(|| self.keys.find(key));
+            return repeat.or_else(|| self.keys.find(key).map(|repeat| self.unless_following(repeat)));
         };
         let stands = |receipt: &&KeyReceipt| receipt.bookmark().is_some_and(|it| (it.began, it.step) == (began, step));
         let Some(receipt) = self.receipt(self.place_of(request, key)).filter(stands) else {

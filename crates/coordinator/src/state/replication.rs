@@ -3,6 +3,7 @@
 //! Gateways refuse the writes of documents. They go by the catalog, and the check of their targets makes that safe.
 
 use super::{Draft, State};
+use crate::Repeat;
 use crate::catalog::{Entry, FillSpan, LATEST, Link};
 use crate::job::{JobEffect, JobId};
 use crate::proposal::{Intent, KeyUse, Outcome};
@@ -34,7 +35,7 @@ impl State {
         );
         let is_retry = || match key {
             Some(KeyUse::Claim(key) | KeyUse::UnlessClaimed(key)) => match key.life.0 {
-                KeyLife::After(_) if matches!(self.keys.find(key), Some(crate::Repeat::Refused(_))) => true,
+                KeyLife::After(_) if matches!(self.keys.find(key), Some(Repeat::Refused(_))) => true,
                 _ => self.has_receipt(key),
             },
             None => false,
@@ -45,7 +46,16 @@ impl State {
         }
     }
 
-    /// The same for the effects of other jobs. A follower has none that saves its changes, since those are no client's.
+    /// Until the promotion, the source can give a retry its result, and the follower may not even show its write.
+    pub(super) fn unless_following(&self, repeat: Repeat) -> Repeat {
+        let replication = &self.catalog.replication.0;
+        match (&repeat, replication.follower().and(replication.check_takes_writes().err())) {
+            (Repeat::Refused(Error { kind: ErrorKind::AlreadyApplied, .. }), Some(refusal)) => Repeat::Refused(refusal),
+            _ => repeat,
+        }
+    }
+
+    /// Refuses the effects of other jobs. A follower has none that saves its changes, since those are no client's.
     pub(super) fn check_effect(&self, effect: &JobEffect) -> Result<(), Error> {
         let replication = &self.catalog.replication.0;
         match effect {
@@ -140,7 +150,6 @@ impl State {
         for &id in &deleted {
             self.edit_catalog().delete_index(id, epoch);
         }
-        self.close_pins_of_deleted_indexes();
         for (id, IndexBlueprint { name, sharding, mut schema, aliases, fill }) in indexes {
             match self.catalog.entry(id).map(|entry| entry.index.clone()) {
                 None => {

@@ -25,6 +25,7 @@ use crate::admission::turns::ReadPermit;
 use crate::admission::{Ticket, Work};
 use crate::read::overdue::{Activity, Progress};
 use crate::read::timeline::Timeline;
+use crate::replication::{Caller, superseded};
 use crate::watermark::{Arrival, View};
 use crate::waves::Member;
 use crate::{Gateway, Pin, PinInfo, Shared, deadline};
@@ -71,7 +72,7 @@ pub struct PinUse {
 pub struct Read<T> {
     /// The one snapshot that was read.
     pub epoch: Epoch,
-    /// Whether the gateway was cut off, so that the epoch may be up to five seconds old, or is a follower's.
+    /// Whether the gateway was cut off, so that the epoch may be up to five seconds old, or its cluster is a follower, or fenced.
     pub stale: bool,
     /// If it was cut off, when it will be too old. Whoever does more work before sending it must ask [`Gateway::time_left`] last.
     pub expiry: Option<Expiry>,
@@ -221,7 +222,7 @@ impl Gateway {
         let arrival = watermarks.arrive();
         if let Some(guess) =
             watermarks.guess().filter(|guess| Some(guess.epoch) >= min_epoch && !ticket.is_in_backlog())
-            && !self.needs_sync_point(&guess)
+            && !(self.needs_sync_point(&guess) || self.is_superseded(&guess))
         {
             match self.run(ticket, resources, &guess, guess.epoch, Kind::Speculative(arrival), &body).await {
                 Ok(value) => return Ok(Read::fresh(guess.epoch, value?)),
@@ -242,7 +243,10 @@ impl Gateway {
             (view, point) = Box::pin(self.await_sync_point(view, min_epoch)).await?;
             (ticket, stale) = (self.ticket()?, false);
         }
-        let epoch = point.map_or(view.epoch, |point| point.epoch);
+        let (epoch, is_superseded) = (point.map_or(view.epoch, |point| point.epoch), self.is_superseded(&view));
+        if is_superseded && min_epoch.is_none() {
+            return Err(superseded());
+        }
         match self.run(ticket, resources, &view, epoch, Kind::Newest { stale }, &body).await {
             Ok(value) if let Some(point) = point => {
                 Ok(Read { epoch: point.source_epoch, stale: true, expiry: None, value: value? })
@@ -250,7 +254,7 @@ impl Gateway {
             Ok(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Ok(value) => {
                 let expiry = stale.then(|| Expiry(view.expiry()));
-                Ok(Read { epoch: view.epoch, stale, expiry, value: value? })
+                Ok(Read { epoch: view.epoch, stale: stale || is_superseded, expiry, value: value? })
             }
             Err(Void::Collected | Void::WrongGuess) => self.read_under_own_pin(resources, body).await,
         }
@@ -264,7 +268,8 @@ impl Gateway {
         let pin = self.pin_for_slow_read(deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
-        let info = view.catalog.pin(pin).filter(|it| !self.4 || it.source_epoch.0.is_none()).ok_or_else(collected)?;
+        let will_do = |info: &&PinInfo| self.4 != Caller::Cluster || info.shown_epoch() == pin.epoch;
+        let info = view.catalog.pin(pin).filter(will_do).ok_or_else(collected)?;
         let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.map_err(|_| collected())??;
         Ok(Read::pinned(info, value))

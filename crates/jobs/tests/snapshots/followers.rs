@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 const REPLICATION: &str = "/_plugins/_replication/_all";
 /// All that a search can tell of its hits. They all tie.
 const WHOLE_HITS: &str = r#"{"size": 1000, "version": true, "seq_no_primary_term": true}"#;
+const COUNT_UP: &str = r#"{"script": {"source": "ctx._source.n += 1"}, "upsert": {"n": 1}}"#;
 
 async fn follow(follower: &Rig<'_>, body: Json) {
     add_plain_vault(follower).await;
@@ -266,9 +267,13 @@ fn a_follower_whose_stream_breaks_loads_again_and_answers_meanwhile() {
                 follow(follower, json!({})).await;
                 let (shop, old) = (Sellers::default(), Sellers::default());
                 let operate = async {
+                    let mut pinned = Vec::new();
                     for loses_the_end in [true, false] {
                         await_sync(source, follower).await;
                         follower.must(&format!("POST {REPLICATION}/_pause"), "").await;
+                        let pit = follower.must("POST /shop/_search/point_in_time?keep_alive=1h&min_epoch=0", "").await;
+                        let search = json!({"pit": {"id": pit["pit_id"]}, "version": true, "size": 1000});
+                        pinned.push((contents_of(&follower.must("POST /_search", &search).await), search));
                         sleep(10 * SECOND).await;
                         // The source begins a new stream for the one, and knows nothing of the other.
                         let after = format!("{:020}", present_epoch(follower).await);
@@ -289,6 +294,11 @@ fn a_follower_whose_stream_breaks_loads_again_and_answers_meanwhile() {
                         assert_eq!(answered, 200);
                     }
                     await_sync(source, follower).await;
+                    sleep(20 * SECOND).await;
+                    for (first, search) in pinned {
+                        assert_eq!(contents_of(&follower.must("POST /_search", search).await), first);
+                    }
+                    follower.must("DELETE /_search/point_in_time/_all", "").await;
                     shop.must_stop.set(true);
                 };
                 for [of_shop, of_old] in
@@ -308,12 +318,11 @@ fn a_follower_whose_stream_breaks_loads_again_and_answers_meanwhile() {
 /// Adds to counters, and sends each request to one cluster after another until one gives it a final answer. In the end it sends
 /// a third of them again, to the last cluster. Gives how many requests it has made, and the longest that one took.
 async fn count_up(clusters: &RefCell<Vec<&Rig<'_>>>, name: &str, is_over: &Cell<bool>) -> (u64, std::time::Duration) {
-    let body = json!({"script": {"source": "ctx._source.n += 1"}, "upsert": {"n": 1}}).to_string();
     let (line, mut longest, mut sent) = (format!("POST /shop/_update/{name}"), Default::default(), Vec::new());
     let send = async |key: &str| {
         for turn in 0.. {
             let cluster = *clusters.borrow().iter().cycle().nth(turn).unwrap();
-            match try_once(cluster, &line, Some(key), &body).await {
+            match try_once(cluster, &line, Some(key), COUNT_UP).await {
                 (200 | 201, _) => return,
                 (409, answer) if answer["error"]["type"] == "already_applied_exception" => return,
                 (429 | 503 | 504, _) => sleep(SECOND / 10).await,
@@ -329,7 +338,7 @@ async fn count_up(clusters: &RefCell<Vec<&Rig<'_>>>, name: &str, is_over: &Cell<
     }
     let last = *clusters.borrow().last().unwrap();
     for key in sent.iter().step_by(3) {
-        let (status, answer) = try_once(last, &line, Some(key), &body).await;
+        let (status, answer) = try_once(last, &line, Some(key), COUNT_UP).await;
         assert!(status < 300 || answer["error"]["type"] == "already_applied_exception", "{answer}");
     }
     (sent.len() as u64, longest)
@@ -349,7 +358,16 @@ fn a_planned_switch_and_its_return_lose_nothing_and_apply_no_retry_twice() {
                     follow(follower, json!({})).await;
                     clusters.borrow_mut().push(follower);
                     await_sync(source, follower).await;
+                    assert_eq!(try_once(follower, "POST /shop/_update/ann", Some("ann-0"), COUNT_UP).await.0, 503);
                     let (epoch, is_lossless) = promote(follower, false).await;
+                    assert!(refusal(source, "GET /shop/_count", "").await.contains("is fenced"));
+                    let pit = source.must("POST /shop/_search/point_in_time?keep_alive=1s&min_epoch=0", "").await;
+                    for answer in [
+                        source.must("POST /_search", json!({"pit": {"id": pit["pit_id"]}})).await,
+                        source.get("/shop/_count?min_epoch=0").await,
+                    ] {
+                        assert_eq!(answer["stale"], true);
+                    }
                     assert!(is_lossless && status(source).await["fenced_epoch"].as_u64().unwrap() <= epoch);
                     // A client keeps its session.
                     let answer = follower.get(&format!("/shop/_count?min_epoch={epoch}")).await;
@@ -477,6 +495,7 @@ fn a_follower_refuses_writes_and_reads_that_do_not_allow_for_it_and_pins_its_sou
                 let continuous = vault(json!({"continuous": true, "base_path": "other"})).to_string();
                 assert!(refusal(follower, "PUT /_snapshot/other", &continuous).await.starts_with("400"));
 
+                follower.must("PUT /_snapshot/vault/own?wait_for_completion=true", "").await;
                 let before = source.contents("shop").await.1;
                 source.must("POST /shop/_delete_by_query", json!({"query": {"match_all": {}}})).await;
                 follower.must(&format!("POST {REPLICATION}/_resume"), json!({"allow_stale_reads": true})).await;
