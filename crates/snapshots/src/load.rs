@@ -4,19 +4,28 @@ use crate::format::*;
 use crate::store::Store;
 use bytes::Bytes;
 use epochal_compat::Since;
-use epochal_dsl::failure::Result;
+use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::applier::{Applier, Destination, Mirrored, Source};
 use epochal_jobs::Step;
 use epochal_json::Raw;
 use epochal_model::{Document, Epoch, IndexId, Seq};
-use epochal_platform::in_proportion_to;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
-const PIECES_AT_ONCE: usize = 8;
-const SPANS_FOR_A_STEP: usize = 64;
-const BYTES_FOR_A_STEP: usize = 32 << 20;
+/// Those that are being read, or wait for their turn, or are being written.
+const PIECES_AT_ONCE: usize = 64;
+/// The bounds of a [`Window`].
+const NARROWEST: usize = 8;
+const WIDEST: usize = 48;
+/// A gateway whose writes take half a second begins to refuse its clients'.
+const QUICK: Duration = Duration::from_millis(350);
+/// Nothing is under way between two steps. But a step that fails is repeated, and the coordinator keeps a key for each batch of one.
+const TIME_FOR_A_STEP: Duration = Duration::from_secs(4);
+const BYTES_FOR_A_STEP: usize = 256 << 20;
 
 /// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -70,25 +79,74 @@ pub fn next(manifest: &Manifest, index: Option<IndexId>, at: Position) -> Next<'
     }
 }
 
-/// Loads some documents of a list, to an index that has their mapping. Gives where to go on, and how many they were.
+/// How many pieces are written at once. It grows for as long as they are applied quickly.
+pub struct Window {
+    turns: Semaphore,
+    size: AtomicUsize,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        Window { turns: Semaphore::new(NARROWEST), size: NARROWEST.into() }
+    }
+}
+
+impl Window {
+    async fn in_turn<T>(&self, write: impl Future<Output = T>) -> T {
+        let turn = self.turns.acquire().await.expect("it is never closed");
+        let began = Instant::now();
+        let outcome = write.await;
+        let (is_quick, size) = (began.elapsed() < QUICK, self.size.load(Relaxed));
+        if is_quick && size < WIDEST {
+            self.size.store(size + 1, Relaxed);
+            self.turns.add_permits(1);
+        } else if !is_quick && size > NARROWEST {
+            self.size.store(size - 1, Relaxed);
+            turn.forget();
+        }
+        outcome
+    }
+}
+
+/// Loads some documents of one pass, to an index that has their mapping. Gives where to go on, and how many they were.
 pub async fn some(
     step: &mut Step,
-    store: &Store,
-    (list, mapping): (&List, Option<u64>),
-    at: Position,
+    (store, window): (&Store, &Window),
+    (manifest, index): (&Manifest, IndexId),
+    mut at: Position,
     destination: Destination<'_>,
 ) -> Result<(Position, u64)> {
-    let spans = spans_for_a_step(list.spans.get(at.span..).unwrap_or_default(), step.rate());
-    let largest = spans.iter().map(|span| span.text_bytes).max().unwrap_or(0);
-    let at_once = (room(step) / largest.max(1)).clamp(1, PIECES_AT_ONCE);
-    let pieces = spans.iter().flat_map(|span| &span.pieces);
-    let loads = Vec::from_iter(pieces.map(|piece| load_piece(step, store, destination, piece, mapping)));
-    let loaded: Vec<usize> = stream::iter(loads).buffer_unordered(at_once).try_collect().await?;
-    let (count, span) = (loaded.iter().sum(), at.span + spans.len());
+    let (shared, room) = (&*step, room(step).clamp(1, u32::MAX as usize));
+    let (memory, began, (to_load, mut taken)) = (&Semaphore::new(room), Instant::now(), mpsc::channel(1));
+    let take = async {
+        let (to_load, most_bytes) = (to_load, shared.gateway().host().limit(BYTES_FOR_A_STEP));
+        let (mut bytes, mut documents) = (0, 0);
+        while let Next::List(object, mapping) = next(manifest, Some(index), at) {
+            for span in store.json::<List>(object).await?.spans.into_iter().skip(at.span) {
+                // A step takes no further span once it has a second's worth of `requests_per_second`.
+                let has_enough = bytes >= most_bytes || shared.rate().is_some_and(|rate| documents as f32 >= rate);
+                if documents > 0 && (has_enough || began.elapsed() > TIME_FOR_A_STEP || shared.is_cancelled()) {
+                    return Ok(());
+                }
+                (bytes, at.span) = (bytes + span.text_bytes, at.span + 1);
+                for piece in span.pieces {
+                    documents += piece.documents;
+                    let held = memory.acquire_many(span.text_bytes.min(room) as u32).await;
+                    let load = load_piece(shared, (store, window), destination, piece, mapping);
+                    to_load.send(load.inspect(|_| drop(held)).boxed()).await.map_err(|_| Failure::panic())?;
+                }
+            }
+            (at.list, at.span) = (at.list + 1, 0);
+        }
+        Ok(())
+    };
+    let load = stream::poll_fn(move |context| taken.poll_recv(context))
+        .buffer_unordered(PIECES_AT_ONCE)
+        .try_collect::<Vec<usize>>()
+        .boxed();
+    let count = try_join(take, load).await?.1.into_iter().sum();
     step.count(count);
-    let next =
-        if span < list.spans.len() { Position { span, ..at } } else { Position { list: at.list + 1, span: 0, ..at } };
-    Ok((next, count as u64))
+    Ok((at, count as u64))
 }
 
 /// How many bytes of documents may be on their way at once.
@@ -96,41 +154,38 @@ pub fn room(step: &Step) -> usize {
     step.gateway().memory() / 64
 }
 
-/// A step takes no further span once it has a second's worth of `requests_per_second`.
-fn spans_for_a_step(rest: &[Span], rate: Option<f32>) -> &[Span] {
-    let (mut bytes, mut documents) = (0, 0);
-    let has_enough = |span: &Span| {
-        bytes += span.text_bytes;
-        documents += span.pieces.iter().map(|piece| piece.documents).sum::<u64>();
-        bytes >= BYTES_FOR_A_STEP || rate.is_some_and(|rate| documents as f32 >= rate)
-    };
-    &rest[..rest.iter().position(has_enough).map_or(rest.len(), |last| last + 1).min(SPANS_FOR_A_STEP)]
-}
-
 async fn load_piece(
     step: &Step,
-    store: &Store,
+    (store, window): (&Store, &Window),
     destination: Destination<'_>,
-    piece: &Piece,
+    piece: Piece,
     mapping: Option<u64>,
 ) -> Result<usize> {
-    let text = store.text(&piece.object).await?;
-    let parse = || piece.lines(&text).map(epochal_json::from_slice).collect::<serde_json::Result<Vec<Line>>>();
-    let lines = in_proportion_to(text.len(), parse).map_err(|error| store.damaged(&piece.object, error))?;
-    let writes = Vec::from_iter(
-        lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_write(destination, &text)),
-    );
-    let count = writes.len();
-    let at_once = Applier::BATCHES_AT_ONCE / PIECES_AT_ONCE;
-    step.applier(Source::Backup).apply(Applier::batches(writes, None), at_once).await?;
+    let (text, object) = (store.text(&piece.object).await?, piece.object.clone());
+    // All of a job's futures share one thread.
+    let parse = move || -> serde_json::Result<Vec<Document>> {
+        let lines = piece.lines(&text).map(epochal_json::from_slice).collect::<serde_json::Result<Vec<Line>>>()?;
+        Ok(lines.into_iter().filter(|it| it.mapping == mapping).map(|it| it.into_document(&text)).collect())
+    };
+    let documents = step.gateway().host().blocking(parse).await.map_err(|error| store.damaged(&object, error))?;
+    let count = documents.len();
+    let write = async {
+        let writes = documents.into_iter().map(|document| destination.write_of(document)).collect();
+        step.applier(Source::Backup).apply(Applier::batches(writes, None), Applier::BATCHES_AT_ONCE / NARROWEST).await
+    };
+    window.in_turn(write).await?;
     Ok(count)
 }
 
 impl Line<'_> {
     pub fn into_write(self, destination: Destination, text: &Bytes) -> Mirrored {
+        destination.write_of(self.into_document(text))
+    }
+
+    fn into_document(self, text: &Bytes) -> Document {
         let Line { epoch, original_epoch, seq, id, version, routing, source, .. } = self;
         let source = source.map(|source| text.slice_ref(source.get().as_bytes()));
         let (original_epoch, cost) = (Since(original_epoch), Since(0));
-        destination.write_of(Document { id, version, seq, epoch, routing, source, original_epoch, cost })
+        Document { id, version, seq, epoch, routing, source, original_epoch, cost }
     }
 }

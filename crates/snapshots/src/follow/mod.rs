@@ -63,6 +63,7 @@ struct Opened {
     tail: Tail,
     plan: Option<Arc<Plan>>,
     manifest: Option<Arc<Manifest>>,
+    window: load::Window,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -183,7 +184,10 @@ impl Job for Follow {
             None => {
                 sleep(if progress.error.is_some() { PAUSE } else { Duration::ZERO }).await;
                 match progress.repository.open(&self.settings, step.gateway()).await {
-                    Ok(store) => Opened { tail: Tail::new(store.clone()), store, plan: None, manifest: None },
+                    Ok(store) => {
+                        let (plan, manifest, window) = Default::default();
+                        Opened { tail: Tail::new(store.clone()), store, plan, manifest, window }
+                    }
                     Err(failure) if progress.error.is_none() => return Err(failure),
                     Err(_) => {
                         step.without_lease(self.await_store(&progress.repository)).await;
@@ -406,10 +410,10 @@ impl Opened {
                     ask_for(step, ReplicationEffect::Adopt(adoption.into()));
                     break Phase::Loading(at, Some((at.index, at.pass)));
                 }
-                Next::List(object, mapping) => {
-                    let (list, destination) = (self.store.json(object).await?, plan.destination(ids[at.index]));
-                    let destination = destination.ok_or_else(Failure::panic)?;
-                    let (next, count) = load::some(step, &self.store, (&list, mapping), at, destination).await?;
+                Next::List(..) => {
+                    let (id, way) = (ids[at.index], (&self.store, &self.window));
+                    let destination = plan.destination(id).ok_or_else(Failure::panic)?;
+                    let (next, count) = load::some(step, way, (&manifest, id), at, destination).await?;
                     progress.documents += count;
                     break Phase::Loading(next, mapped);
                 }

@@ -71,6 +71,7 @@ struct Plan {
     reserving: BTreeSet<usize>,
     /// Of the snapshot or the segment that is being loaded.
     passing: Option<(Object, Arc<Definitions>)>,
+    window: load::Window,
     /// The last that each index has been given.
     mappings: BTreeMap<usize, Json>,
     job: u64,
@@ -334,6 +335,7 @@ impl Restore {
             chosen,
             reserving,
             passing: None,
+            window: Default::default(),
             mappings: BTreeMap::new(),
             job,
             renewal: None,
@@ -422,18 +424,19 @@ impl Plan {
 
     /// Loads some documents, and counts them. Gives where to go on, unless all are loaded.
     async fn load(&mut self, step: &mut Step, at: load::Position, count: &mut u64) -> Result<Option<load::Position>> {
-        let (list, number): (List, _) =
-            match load::next(&self.manifest, self.chosen.get(at.index).map(|it| it.1.id), at) {
-                Next::End => return Ok(None),
-                Next::Skip(next) => return Ok(Some(next)),
-                Next::List(object, number) => (self.store.json(object).await?, number),
-            };
-        match number.and_then(|number| list.mappings.get(&number)) {
+        let earlier = match load::next(&self.manifest, self.chosen.get(at.index).map(|it| it.1.id), at) {
+            Next::End => return Ok(None),
+            Next::Skip(next) => return Ok(Some(next)),
+            Next::List(object, Some(number)) => self.store.json::<List>(object).await?.mappings.remove(&number),
+            Next::List(_, None) => None,
+        };
+        match &earlier {
             Some(mapping) => self.map(step, at.index, mapping).await?,
             None => self.map_as_in(step, at.index, &self.manifest.definitions.clone()).await?,
         }
         let destination = Destination::Fill(self.token(at.index));
-        let (next, loaded) = load::some(step, &self.store, (&list, number), at, destination).await?;
+        let saved = (&self.manifest, self.chosen[at.index].1.id);
+        let (next, loaded) = load::some(step, (&self.store, &self.window), saved, at, destination).await?;
         *count += loaded;
         Ok(Some(next))
     }
