@@ -72,6 +72,13 @@ In that story the successor can call both peers. But they cannot call each other
 A peer asks for that while the seat has no vote, and goes on for as long as it cannot connect. Otherwise it would find the member silent, and vacate the seat again at once. A member now logs `Returning` until it has its vote, and only then `Following`.
 The story is strict again. The script waits for `Following` before its second cut, so that cut now comes a few round trips later.
 
+## Envelopes that were held up
+
+`one_bad_link_keeps_a_seat_vacant.py` went wrong in 42 of 64 runs on crowded cores, and in 3 of 8 with the build before the courier. The seat went back to `Suspended` half a second after it was vacated, just as a survivor was killed, which then could not recover.
+By the logs' timing, the absent member had closed its silent connections, whose last bytes then passed a firewall that goes by a socket's owner. Any network that lets old bytes through would do the same.
+
+A member without a vote now counts as heard only if it has also answered a call within half a second, or collects its envelopes. The script then held in 24 runs of 24. The price is that a seat comes back only once a peer has connected again, which can take a second.
+
 ## A planned stop
 
 A crash within 3 s of a zone's silence [cannot be cured](../bugs/c18-a-restart-while-a-zone-is-down.md) by three disks. But SIGTERM need not stop a member at once. It first calls both peers, and waits for up to 4 s until a silent one's seat is vacant, or a returning one has its vote

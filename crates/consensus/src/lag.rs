@@ -16,6 +16,7 @@ pub struct Lag {
     /// When the first was sent of those that have failed since the last answer.
     failing_since: Option<u64>,
     last_round_trip: u64,
+    pub answered_at: Option<u64>,
     /// Whether no connection could be made, since the last answer.
     pub is_gone: bool,
 }
@@ -34,7 +35,10 @@ impl Lag {
             self.calls.pop_front();
             let before = (self.failing_since, self.is_gone);
             match answer {
-                Ok(()) => (self.failing_since, self.is_gone, self.last_round_trip) = (None, false, now - sent),
+                Ok(()) => {
+                    (self.failing_since, self.is_gone) = (None, false);
+                    (self.last_round_trip, self.answered_at) = (now - sent, Some(now));
+                }
                 Err(error) => {
                     self.failing_since = self.failing_since.or(Some(sent));
                     self.is_gone |= matches!(error, Error::NotSent(_));

@@ -148,10 +148,13 @@ impl<'a> Links<'a> {
 
     fn contact(&self, peer: usize) -> Contact {
         let silence = self.ticks - self.heard_at[peer].unwrap_or(0);
+        let is_recent = |tick: Option<u64>| tick.is_some_and(|tick| self.ticks - tick <= 2 * GREETING_TICKS);
         if self.lags[peer].is_gone && !self.only_collects(peer) {
             Contact::Silent
-        } else if self.heard_at[peer].is_some() && silence <= 2 * GREETING_TICKS {
-            Contact::Heard
+        } else if is_recent(self.heard_at[peer]) {
+            // An envelope may have been held up for long. To give a seat back on that alone would keep the other two from restarting.
+            let is_reached = is_recent(self.lags[peer].answered_at) || self.context.courier.is_collecting(peer);
+            if is_reached || self.excluded != Some(peer) { Contact::Heard } else { Contact::Unsure }
         } else if TICK.mul_f64(silence as f64) >= self.context.config.vacate_after {
             Contact::Silent
         } else {

@@ -151,9 +151,13 @@ fn an_operators_word_to_the_vacant_seat_also_ends_the_recovery_of_the_survivor()
 fn an_operators_word_also_reaches_a_seat_that_was_about_to_vote_again() {
     check(3, async |mut cluster| {
         cluster.has_version_9 = true;
-        let [survivor, lost, absent] = lose_a_survivor(&cluster).await;
+        let [survivor, lost, absent] = vacate(&cluster).await;
+        cluster.commit(3).await;
+        // So the suspension is never committed.
+        cluster.machines[lost].set_disk_delay(3600 * SECOND);
         cluster.world.heal();
         cluster.until("the seat is suspended", || cluster.seating(survivor) == Seating::Suspended(absent)).await;
+        cluster.machines[lost].kill();
         cluster.start(absent).await;
         cluster.start_without_for_good(survivor, lost).await;
         cluster.commit(3).await;
