@@ -501,16 +501,38 @@ impl Cluster {
         true
     }
 
+    /// Like [`Cluster::await_serving`]. But a member that has both lost its disk and moved is put back at an earlier address, if the
+    /// cluster has not recovered and its status advises that.
+    pub(crate) async fn await_serving_as_advised(&self) {
+        for _ in 1..ADDRESSES {
+            if self.recovers().await {
+                return;
+            }
+            let obstacles = self.status(self.shape.gateways()[0]).await.map(|it| it.obstacles).unwrap_or_default();
+            let is_advised = |&member: &usize| {
+                let obstacle = format!("member at {} is a replacement at a new address", self.address_of(member));
+                let state = self.state.lock();
+                state.forgetful.contains(&member)
+                    && state.relocations.contains_key(&member)
+                    && obstacles.iter().any(|it| it.contains(&obstacle))
+            };
+            let members = self.shape.coordinators();
+            let member = members.iter().copied().find(is_advised).unwrap_or_else(|| self.fail_to_recover());
+            self.relocate(&[member], &members);
+        }
+        self.await_serving().await;
+    }
+
     /// Waits until every node has got over its faults. Panics if one does not.
     pub async fn await_serving(&self) {
-        let states = || {
-            Vec::from_iter(
-                self.shape
-                    .nodes()
-                    .map(|node| (self.machines[node].name(), self.state_of(node), self.machines[node].rotten_files())),
-            )
-        };
-        assert!(self.recovers().await, "no recovery within {RECOVERY:?}: {:?}", states());
+        if !self.recovers().await {
+            self.fail_to_recover();
+        }
+    }
+
+    fn fail_to_recover(&self) -> ! {
+        let state = |node: usize| (self.machines[node].name(), self.state_of(node), self.machines[node].rotten_files());
+        panic!("no recovery within {RECOVERY:?}: {:?}", Vec::from_iter(self.shape.nodes().map(state)))
     }
 
     /// The node that leads the coordinator, as far as this gateway can tell.

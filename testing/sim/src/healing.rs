@@ -1,4 +1,5 @@
 //! The end of a run: with all faults over, the cluster must serve again and tidy up, with no help from anyone.
+//! The one exception is a member that has lost its disk and moved beside a vacant seat, for which the manual has a step.
 
 use crate::Simulation;
 use crate::client::everything;
@@ -27,7 +28,7 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
     let mut client = simulation.client();
     tracing::info!("all faults are over");
     cluster.lift_all();
-    cluster.await_serving().await;
+    cluster.await_serving_as_advised().await;
     if cluster.shape.changes_sets() {
         cluster.await_repartitioned(cluster.shape.gateways()[0]).await;
         cluster.await_regrouped(cluster.shape.gateways()[0]).await;
