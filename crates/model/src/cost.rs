@@ -48,6 +48,11 @@ pub const ALLOWANCE_PER_REQUEST: u64 = 256_000;
 /// some 6 ns a unit, so with its draw that keeps a write behind it within the default timeout, even on two threads.
 const MAX_ALLOWANCE_PER_THREAD: u64 = MAX_DOCUMENT_COST;
 
+/// What a request may have of its own and of the reserve, if its dry run shows that no grant would do for all of it. A partition
+/// cannot share such a request's items among its threads, since each depends on what the earlier ones have left.
+const MAX_ALLOWANCE_OF_A_PART: u64 = 160_000_000;
+const MAX_DRAW_OF_A_PART: u64 = 120_000_000;
+
 /// A few large documents need not spread evenly over more partitions than this.
 const MAX_PARALLEL_PARTITIONS: u64 = 4;
 
@@ -197,6 +202,13 @@ pub fn grants_by(
         [Portion { items: 1, .. }] => MAX_DRAW,
         _ => MAX_DRAW.min(of_small_body / 4) / among(portions.len()),
     };
+    let is_only_a_part = is_multiplied
+        && portions.iter().map(|portion| portion.items).sum::<usize>() > 1
+        && matches!(estimate, Estimate::PerByte(cost) if cost.saturating_mul(bytes as u64) > max_total + MAX_DRAW);
+    let (max_total, max_draw) = match is_only_a_part {
+        true => (max_total.min(MAX_ALLOWANCE_OF_A_PART), max_draw.min(MAX_DRAW_OF_A_PART / among(portions.len()))),
+        false => (max_total, max_draw),
+    };
     let wanted = move |&portion: &Portion| {
         (ALLOWANCE_PER_REQUEST + estimate.allowance(portion, max_draw)).min(max_total / among(partitions))
     };
@@ -324,6 +336,17 @@ fn a_bulk_of_ten_megabytes_is_granted_only_what_the_threads_get_through_in_time(
     }
     assert!(total(Estimate::Usual, 160_000, 10 << 18, 16) > 4_000_000_000);
     assert!(total(Estimate::Usual, 50_000, 25_000_000, 2) > ALLOWANCE_PER_BYTE * 100_000_000);
+}
+
+#[test]
+fn a_bulk_that_cannot_be_applied_whole_holds_up_no_partition_for_long() {
+    let most = |cost, threads| {
+        let grants =
+            grants_by(Estimate::PerByte(cost), &[Portion { items: 30_000, bytes: 10 << 18 }; 4], 4, 8 << 30, threads);
+        grants.map(|it| it.allowance + it.max_draw).max().unwrap()
+    };
+    assert_eq!([most(400, 2), most(4000, 2), most(4000, 32)], [70_000_000; 3]);
+    assert!(most(400, 32) > 400 * (10 << 18));
 }
 
 #[test]
