@@ -16,6 +16,7 @@ mod growth;
 mod job;
 mod leftovers;
 mod messages;
+mod packed;
 mod proposal;
 mod replication;
 mod revision;

@@ -1,5 +1,6 @@
 //! The requests that a member answers.
 
+use crate::packed::Packed;
 use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::tuning::client::LARGE_PROPOSAL_BYTES;
@@ -15,7 +16,8 @@ requests! {
     200 => LeaderRequest -> LeaderReply,
     201 => Follow -> Followed,
     270 => FollowAbridged -> Option<Vec<Arc<AbridgedEpoch>>>,
-    271 => ReadCarried -> Option<Option<Vec<Arc<Index>>>>,
+    271 => ReadCarried -> Option<Packed>,
+    272 => DownloadCatalog -> Option<Packed>,
     202 => Report -> Receipt,
     230 => Reports -> (),
     231 => ReadLaidOut -> Option<Arc<Roster>>,
@@ -38,6 +40,10 @@ requests! {
     263 => CheckHistory -> Option<History>,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
+
+/// Asks for a [`Watermark`] with the catalog that was withheld. From cluster version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DownloadCatalog(pub ReadWatermark);
 
 /// Something that only the leader can grant. Any member will pass it on, for the sender may not reach the leader.
 #[derive(Serialize, Deserialize)]

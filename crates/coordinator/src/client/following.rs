@@ -134,8 +134,9 @@ impl Client {
                 let mut draw = DefaultHasher::new();
                 (self.rpc.address().to_string(), epoch.0).hash(&mut draw);
                 let _downloading = self.following.lock().downloads.clone();
-                let fetched = self.download(&ReadCarried { epoch, indexes: missing }, draw.finish()).await?;
-                found.extend(fetched.into_iter().map(|index| (index.id, index)));
+                let fetched: Option<Vec<Arc<Index>>> =
+                    self.download(&ReadCarried { epoch, indexes: missing }, draw.finish()).await;
+                found.extend(fetched?.into_iter().map(|index| (index.id, index)));
             }
             let indexes = unchanged_since.iter().map(|(id, _)| found.remove(id)).collect::<Option<Vec<_>>>()?;
             let mut following = self.following.lock();

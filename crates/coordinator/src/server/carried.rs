@@ -6,6 +6,7 @@
 use super::Coordinator;
 use crate::Sealed;
 use crate::messages::{AbridgedEpoch, Follow, FollowAbridged, ReadCarried};
+use crate::packed::Packed;
 use crate::state::State;
 use epochal_model::{Epoch, Index, IndexId};
 use std::collections::{BTreeMap, VecDeque};
@@ -67,13 +68,12 @@ impl Coordinator {
         Some(carried.from(first, &state)?.take(most.min(super::MAX_EPOCHS_IN_A_REPLY) as usize).cloned().collect())
     }
 
-    pub(super) async fn read_carried(
-        self: Arc<Self>,
-        ReadCarried { epoch, indexes }: ReadCarried,
-    ) -> Option<Option<Vec<Arc<Index>>>> {
+    pub(super) async fn read_carried(self: Arc<Self>, ReadCarried { epoch, indexes }: ReadCarried) -> Option<Packed> {
         let wanted =
             |sealed: &Arc<Sealed>| sealed.indexes.iter().filter(|it| indexes.contains(&it.id)).cloned().collect();
-        self.read_at(epoch, |state| state.history(epoch)?.next().map(wanted)).await
+        let found: Option<Vec<Arc<Index>>> =
+            self.read_at(epoch, |state| state.history(epoch)?.next().map(wanted)).await?;
+        Packed::of(&found)
     }
 }
 

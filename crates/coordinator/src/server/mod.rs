@@ -34,6 +34,7 @@ pub use sealer::MAX_EPOCHS_UNDER_WAY;
 
 use crate::catalog::Abridger;
 use crate::messages::*;
+use crate::packed::Packed;
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Roster, Seat};
@@ -126,6 +127,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
         rpc.serve_with(&this, Self::read_watermark);
+        rpc.serve_with(&this, async |this, DownloadCatalog(asked)| Packed::of(&this.read_watermark(asked).await?));
         rpc.serve_with(&this, Self::read_laid_out);
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_before_joining::<ReadOverview>();

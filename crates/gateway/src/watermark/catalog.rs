@@ -1,7 +1,6 @@
 //! Downloads a large change of the catalog once, from one member, while the rounds go on beside it.
 
 use super::{Heard, Watermarks};
-use epochal_compat::Since;
 use epochal_coordinator::ReadWatermark;
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
@@ -16,9 +15,9 @@ impl Watermarks {
             if known.version != request.catalog || is_downloading.swap(true, SeqCst) {
                 return;
             }
-            let (request, draw) = (ReadWatermark { may_withhold: Since(false), ..request }, host.random());
+            let draw = host.random();
             let download = async move {
-                let mut watermark = coordinator.download(&request, draw).await;
+                let mut watermark = coordinator.download_catalog(request, draw).await;
                 watermark.catalog.iter_mut().for_each(|it| Arc::make_mut(it).complete(&watermark.omitted.0, &known));
                 Heard::learn_catalog(&heard, &coordinator, &mut watermark);
                 is_downloading.store(false, SeqCst);
