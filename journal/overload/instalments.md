@@ -59,6 +59,18 @@ A listing costs 12,000.
 
 A `_reindex` with a script makes new documents, so it needs `index.mapping.document_cost.limit` for such ones.
 
+## Bulks that cannot fit
+
+A partition applies chunks side by side only if none has an item refused. So a bulk that is too costly for its grant was the worst case: one thread at each partition spent all that was meant for every thread.
+
+| Option | Verdict |
+| --- | --- |
+| Each chunk may spend only about its share | Not built. It changes a rule of every epoch, refuses uneven bulks that fit today, and on paper gains a factor of two or three. |
+| Apply such a bulk in instalments | The contract gives a bulk of up to 10 MB one epoch. |
+| **Grant it 280 million, if its dry run shows that it cannot fit** | Chosen. Most of its items were to get a 429 in any case. The price is that its client sends the rest about four times as often, on two threads. |
+
+@@COSTLY@@
+
 ## What is left
 
 `costliest_bulks_fail_other_writes.py` shows waits of 2 to 5 s beside the costliest bulks of 10 MB, with a debug build on four crowded cores. A request may spend 320 million for each thread, and the costliest shapes take 4 to 6 ns a unit.

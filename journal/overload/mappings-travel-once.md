@@ -33,6 +33,11 @@ These are single runs of a debug build, with 24 nodes on four cores of a busy ma
 
 A relay sent its gateways the whole catalog at each change. If that is over 64 KB, it now has them ask the members, which send only what has changed.
 
+## Compressing them
+
+An optimised build still had writes wait for 1.45 and 1.50 s, and I took that for a want of cores. But a profile showed idle ones. The nodes received 486 and 504 MB, all from three links of 1 Gbit/s, which is 1.3 s. So both downloads are now compressed, with Zstandard at level 1.
+@@PACKED@@
+
 ## What is left
 
 A node that is both a gateway and a holder of partitions gets a mapping twice. And every partition decodes and logs all mappings of an epoch, even those that it has no write for, because a salvage rebuilds one partition's record from another's.

@@ -78,6 +78,21 @@ Three nodes and the referee shared four cores of a busy machine, and loaded 300,
 
 At 400 million, with bulks of 250, the load took 1,500 s where it had taken 1,366. That has not been traced.
 
+## Other windows
+
+The guess was that noise keeps the window at one bulk, since each slow epoch cuts it at once and each quick one adds only an eighth. [A patch](window-variants.patch) switched between four rules on one cluster, as in the first table, with the sealer's later changes.
+**The host withheld 5.6 of the 32 cores on average, and unevenly,** so the runs say more of the host than of the rules. The cells have listings a second, and the p99 of searches and of edits in ms, in the order of the runs down each column.
+
+| Rule | Eight streams of 1,000 | Bulks of 99 MB | The streams again | The bulks again |
+| --- | --- | --- | --- | --- |
+| As it is | 7,300; 240, 261 | 6,400; 160, 341 | 4,700; 454, 735 | **51,900; 29, 149** |
+| A slow epoch takes only an eighth | 10,600; 287, 469 | 29,700; 239, 316 | 9,100; 155, 293 | |
+| The same, with a delay of 60 ms | 2,700; 2,582, 541 | 22,000; 70, 7,104 | 4,600; 707, 410 | |
+| Always four bulks | 14,500; 285, 901 | 26,700; 60, 489 | 31,000; 153, 502 | |
+
+Only the last run kept the searches' limit, and that one also kept the others, with the rule as it is. In the first, every step of an epoch was slow: 15 ms to seal it, 27 to stage, and 7 to apply at a partition. So cores were short, and the window was right to close.
+A fixed window bought its rate with edits of half a second. Nothing was changed. **In the run with a p99 of 7 s, 82,730 edits failed, which was not traced.** The five runs of five have yet to be made on a calm machine.
+
 ## What to do next
 
 **Apply middling epochs on several threads.** A partition cuts its writes into chunks only from about a thousand on, and gives way to searches below 1 MB. So a paced epoch of 3,000 listings takes nearly as long as one of 10,000, while half of the cores are idle. That is a guess from
