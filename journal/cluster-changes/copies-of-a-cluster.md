@@ -101,6 +101,9 @@ A partition then goes by the next epoch's `previous` fingerprint, and a group by
 A member's case was harder, since two logs that do not overlap cannot be compared. But they need not be. Peers that take part have forgotten nothing, so the member can take the better of their logs for its own. I had rejected that above because the tenures fork first,
 which makes the peers recover from the stray. The cure for that is the order: the member asks before it shows its disk or its tenures. `testing/spec/src/vacating.rs` has the step, and loses an entry without it.
 
+**Version 10 needed that step too.** Once the nodes started a little sooner, `a_members_disk_from_a_copy_does_not_replace_the_originals_log` brought its stray back 2.8 s after the copying, before any stamp had been renewed. Its namesake had led, so no leader refused it.
+The two others took up its log, and a gateway did not see an index that had been made. A member is now vetted unless a peer knows its stamp.
+
 **What is left** is a stray member that starts while another member is restarting too. Its log may then be the best. The replicas prove not to be of it, so the cluster stops.
 
 ## The simulation

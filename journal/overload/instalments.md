@@ -69,8 +69,6 @@ A partition applies chunks side by side only if none has an item refused. So a b
 | Apply such a bulk in instalments | The contract gives a bulk of up to 10 MB one epoch. |
 | **Grant it 280 million, if its dry run shows that it cannot fit** | Chosen. Most of its items were to get a 429 in any case. The price is that its client sends the rest about four times as often, on two threads. |
 
-@@COSTLY@@
-
 ## What is left
 
 `costliest_bulks_fail_other_writes.py` shows waits of 2 to 5 s beside the costliest bulks of 10 MB, with a debug build on four crowded cores. A request may spend 320 million for each thread, and the costliest shapes take 4 to 6 ns a unit.

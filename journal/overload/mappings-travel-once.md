@@ -36,7 +36,6 @@ A relay sent its gateways the whole catalog at each change. If that is over 64 K
 ## Compressing them
 
 An optimised build still had writes wait for 1.45 and 1.50 s, and I took that for a want of cores. But a profile showed idle ones. The nodes received 486 and 504 MB, all from three links of 1 Gbit/s, which is 1.3 s. So both downloads are now compressed, with Zstandard at level 1.
-@@PACKED@@
 
 ## What is left
 

@@ -25,14 +25,14 @@ pub async fn run<S: StateMachine>(
     context: Arc<Context>,
     mut inbox: Inbox<S>,
     mut applier: Applier<S>,
-    cleared: impl Future<Output = ()>,
+    cleared: impl Future<Output = bool>,
 ) {
-    inbox.abstain(None, cleared).await;
+    let is_vouched_for = inbox.abstain(None, cleared).await;
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
         let began = Instant::now();
-        let pause = match live(&context, &mut inbox, &mut applier, &mut known).await {
+        let pause = match live(&context, &mut inbox, &mut applier, &mut known, is_vouched_for).await {
             // It has lost its tenure, and the majority may depend on it. Two rivals for one seat still take turns slowly.
             Ok(()) => RESTART_PAUSE.saturating_sub(began.elapsed()),
             Err(error) => {
@@ -50,6 +50,7 @@ async fn live<S: StateMachine>(
     inbox: &mut Inbox<S>,
     applier: &mut Applier<S>,
     known: &mut Option<Image>,
+    is_vouched_for: bool,
 ) -> io::Result<()> {
     let replicas = context.config.peers.len();
     let me = context.config.me;
@@ -77,7 +78,7 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     // Our own disk may lack the registration by which the place was taken back, and whatever else was committed without us.
     check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
-    let is_unproven = context.config.receipt.is_empty() && own.last().index > 0 && applier.applied().index == 0;
+    let is_unproven = !is_vouched_for && own.last().index > 0 && applier.applied().index == 0;
     let stand_in = match is_unproven && context.absent().is_none() {
         true => inbox.abstain(known.as_ref(), vet(context, &own)).await,
         false => None,

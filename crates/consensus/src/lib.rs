@@ -74,12 +74,13 @@ pub struct Consensus<S: StateMachine> {
 impl<S: StateMachine> Consensus<S> {
     /// Starts the replica, which runs for as long as the process does, in the subdirectory `coordinator`.
     pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
-        Self::start_once(async {}, host, rpc, config, machine)
+        Self::start_once(async { false }, host, rpc, config, machine)
     }
 
-    /// The same, but the replica shows nobody its disk, and takes no part, until it is `cleared`.
+    /// The same, but the replica shows nobody its disk, and takes no part, until it is `cleared`. That tells whether a peer has
+    /// vouched for the disk's being of this cluster, and not of a copy.
     pub fn start_once(
-        cleared: impl Future<Output = ()> + Send + 'static,
+        cleared: impl Future<Output = bool> + Send + 'static,
         host: &Host,
         rpc: &Rpc,
         config: Config,

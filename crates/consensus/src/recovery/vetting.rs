@@ -1,4 +1,4 @@
-//! Keeps the log of a copy of the cluster from being taken for the best, where no [receipt](crate::Config::receipt) would show that.
+//! Keeps the log of a copy of the cluster from being taken for the best, unless a peer has vouched for the disk.
 //!
 //! Peers that take part have forgotten nothing. So two of them have all that is committed, and so has one by whose log the other's
 //! seat is vacant. Our own log then adds nothing. If anybody might prefer it to one of theirs, we go into recovery with the better of

@@ -111,9 +111,10 @@ impl Coordinator {
 }
 
 /// Returns unless the leader finds that this member's directory has been in a copy of the cluster. Its log might be the best, and
-/// take the place of this cluster's. If there is no leader, it is for the peers to miss their own stamps in that log.
-pub(super) async fn clear_directory(rpc: Rpc, seat: Seat) {
-    let Some((name, stamp)) = Stamp::in_receipt(&seat.receipt) else { return };
+/// take the place of this cluster's. Tells whether a peer knows its stamp. If none can say, its log gives way to that of peers
+/// that take part, and failing those it is for the peers to miss their own stamps in it.
+pub(super) async fn clear_directory(rpc: Rpc, seat: Seat) -> bool {
+    let Some((name, stamp)) = Stamp::in_receipt(&seat.receipt) else { return false };
     let request = CheckStamp(name, stamp);
     let ask = async |peer: usize| loop {
         match rpc.call(&seat.peers[peer], &request).await {
@@ -122,8 +123,10 @@ pub(super) async fn clear_directory(rpc: Rpc, seat: Seat) {
         }
     };
     let peers = (0..seat.peers.len()).filter(|&peer| peer != seat.me);
-    if FuturesUnordered::from_iter(peers.map(ask)).next().await == Some(StampCheck::Foreign) {
+    let verdict = FuturesUnordered::from_iter(peers.map(ask)).next().await;
+    if verdict == Some(StampCheck::Foreign) {
         tracing::error!("this member takes no part: {}", stamps::of_another_history(&request.0));
         std::future::pending().await
     }
+    verdict == Some(StampCheck::Known)
 }
