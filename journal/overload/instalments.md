@@ -1,7 +1,7 @@
 # Huge bulks in instalments, and a lower limit for a new document
 
 > **In short.** A bulk of over 10 MB is cut into requests of about 1,000 items, which [the budget](one-budget.md) paces. On four cores, a write beside one of 39 MB waited for 0.2 s, where it had for 2 to 6.
-> A new document may cost 100 million beside its bytes. **One bulk of up to 10 MB with very costly items still holds writes up for seconds.**
+> A new document may cost 100 million beside its bytes. **One bulk of up to 10 MB that only just fits its grant still holds writes up for seconds.**
 >
 > This replaces what [E6](../bugs/e6-a-bulk-holds-up-other-writes.md) says of a cure.
 
@@ -69,7 +69,19 @@ A partition applies chunks side by side only if none has an item refused. So a b
 | Apply such a bulk in instalments | The contract gives a bulk of up to 10 MB one epoch. |
 | **Grant it 280 million, if its dry run shows that it cannot fit** | Chosen. Most of its items were to get a 429 in any case. The price is that its client sends the rest about four times as often, on two threads. |
 
+These are the longest waits of a small write in `costliest_bulks_fail_other_writes.py`, in seconds. Three nodes shared four cores of a busy machine, with optimised builds, twice each. The later builds have other changes too.
+
+| 10 MB of | Before | After | Items applied, before and after |
+| --- | --- | --- | --- |
+| Titles in 200 fields | 4.9, 4.9, and writes failed | 1.2, 1.3 | 5,756; 1,439 |
+| Dates with 16 formats | 4.9, and writes failed; 4.6 | 1.5, 1.2 | 692; 172 |
+| N-grams | 2.9, 2.3 | 0.8, 0.8 | 20,548; 5,137 |
+| Letters in 200 fields | 2.3, 2.6 | 0.8, 0.7 | 18,268; 4,564 |
+| Stems | 2.5, 1.9 | 0.5, 1.1 | 1,132; 280 |
+| A `search_as_you_type` | 2.2, 2.2 | 0.6, 0.6 | 4,020; 1,004 |
+| Titles in 8 fields, which nearly fit | 4.3, 3.5 | **3.4, 3.7** | 137,400 both times |
+
 ## What is left
 
-`costliest_bulks_fail_other_writes.py` shows waits of 2 to 5 s beside the costliest bulks of 10 MB, with a debug build on four crowded cores. A request may spend 320 million for each thread, and the costliest shapes take 4 to 6 ns a unit.
-A third of that would keep the second, but would refuse items of ordinary bulks with n-grams. The cure is to correct the prices of those shapes first: dates with many formats, and short values in many fields.
+The dry run does not see old versions or scripts, and cannot be sure of a bulk that nearly fits. Those still get 320 million for each thread. Beside them writes waited for 1 to 3.8 s in the one whole run, which was of the earlier build.
+A third of that grant would keep the second, but would refuse items of ordinary bulks with n-grams. Sharing the allowance among the chunks is what to try next.

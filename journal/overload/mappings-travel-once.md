@@ -1,7 +1,7 @@
 # Mappings travel once
 
 > **In short.** Epochs no longer carry their mappings over the network, and a large change of the catalog comes from one member, on a lane of its own. Beside a bulk that makes 12 MB of mappings, 24 nodes received 420 MB in place of 1,200, and no search failed.
-> **On four crowded cores, seven writes with a `timeout` of 2 s still did.**
+> [Compressed](#compressing-them), that is 110 MB, and writes on four crowded cores wait for about a second.
 
 ## The problem
 
@@ -36,6 +36,14 @@ A relay sent its gateways the whole catalog at each change. If that is over 64 K
 ## Compressing them
 
 An optimised build still had writes wait for 1.45 and 1.50 s, and I took that for a want of cores. But a profile showed idle ones. The nodes received 486 and 504 MB, all from three links of 1 Gbit/s, which is 1.3 s. So both downloads are now compressed, with Zstandard at level 1.
+
+| Three runs each, nearly by turns | Received, MB | The slowest write, s | The slowest search, s |
+| --- | --- | --- | --- |
+| Before | 486, 464, 477 | 1.45, 1.50, 1.36 | 0.97, 0.97, 1.03 |
+| Compressed | 118, 110, 107 | 0.92, 1.15, 0.73 | 0.41, 0.73, 0.36 |
+
+No request failed in any of them, so the failures above were those of a debug build. The script's names repeat far more than a shop's do, which flatters the bytes. The second build also had a quarter of an hour of other changes.
+A member compresses anew for each node, which would lose on links of 10 Gbit/s if it had few cores.
 
 ## What is left
 

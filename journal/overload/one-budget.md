@@ -95,5 +95,4 @@ A fixed window bought its rate with edits of half a second. Nothing was changed.
 
 ## What to do next
 
-**Apply middling epochs on several threads.** A partition cuts its writes into chunks only from about a thousand on, and gives way to searches below 1 MB. So a paced epoch of 3,000 listings takes nearly as long as one of 10,000, while half of the cores are idle. That is a guess from
-[the timeline](a-large-epochs-timeline.md): take a trace with `timeline.py` first. Then try a lower `CHUNK_WEIGHT` and `LONG_RECORD_BYTES` for epochs that have paced batches, and raise the delay again.
+**Run the gate on a calm machine.** Partitions have since stopped giving way to searches, which was one of my two guesses at the cause, and may be why the last run above kept its limits. If the gate still misses, take a trace with `timeline.py` before changing the window.

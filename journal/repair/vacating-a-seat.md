@@ -70,7 +70,7 @@ In that story the successor can call both peers. But they cannot call each other
 | **The returning member calls for the copies, and hands them on** | **Chosen.** It is only a second path for messages, which the models already lose, repeat and delay. |
 
 A peer asks for that while the seat has no vote, and goes on for as long as it cannot connect. Otherwise it would find the member silent, and vacate the seat again at once. A member now logs `Returning` until it has its vote, and only then `Following`.
-The story is strict again. The script waits for `Following` before its second cut, so that cut now comes a few round trips later.
+The story is strict again. The script waits for `Following` before its second cut, so that cut now comes a few round trips later. **So the window is shortened, and not closed.** A second reader made the cut at `Returning`, and nothing was served.
 
 ## Envelopes that were held up
 
