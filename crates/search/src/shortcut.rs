@@ -18,6 +18,10 @@ macro_rules! shortcuts {
 shortcuts! {
     /// Passes take a document to be in no earlier list. The query must pass `may_overlook_words`, and have no aggregations.
     MergedPasses,
+    /// Such passes also take it to have no word in the other drivers' fields. See `FieldsApart::of`. No driver may have a namesake.
+    FieldsApart,
+    /// The same in passes that leave out what matches by an earlier field. They must not be scored.
+    FieldsCountedApart,
     /// A keyword's list stands for the commoner words of a union, in such passes. Every match must have the keyword.
     SharedUnionMerged,
     /// The same in passes that exclude each other. The words must also pass `are_interchangeable`.
@@ -61,12 +65,18 @@ shortcuts! {
     UnscoredReads,
     /// The gateway ranks the newest postings of some ranges. The search must pass `ranges_alone::applies`.
     RangesAlone,
+    /// The documents of one such range are looked up in the others. Every group must have answered for all of them.
+    SiftedRanges,
+    /// A segment is left out of a lone range's page. The bounds of its `_seq_no`s must show that none reaches the page.
+    ReissuesSkipped,
     /// Each group gives its newest versions with a word in a lone range. The same must hold.
     NewestOfARange,
     /// The passes are told the versions that a range stands for. Every group must have given all of its own.
     GatheredRanges,
     /// A group lists the terms of a pattern for itself. The field must be indexed, and not be of nested objects.
     Surveyed,
+    /// A pass probes all groups for a pattern as one list. None of its shares may be the driver, or an earlier one.
+    PatternAsOneList,
     /// A pass takes its count from the dictionary. See `count_from_statistics`.
     CountFromDictionary,
     /// A pass is cut into ranges of seqs. They do not overlap, and those that fall short together count again.

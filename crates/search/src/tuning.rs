@@ -103,6 +103,8 @@ pub mod rounds {
     pub const MATCHES_PER_HIT: f64 = 2.0;
     /// How many times as many the second scan does.
     pub const NOMINEE_GROWTH: usize = 32;
+    /// The next takes all that are competitive, unless each goes to every group. They then go on growing by this factor.
+    pub const DEAR_NOMINEE_GROWTH: usize = 8;
     /// With more than so many short lists' postings to rank, a round costs less than a scan that may have to be
     /// repeated.
     pub const SHORT_LISTS_PER_ROUND: usize = 8;

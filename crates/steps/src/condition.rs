@@ -266,6 +266,15 @@ impl Condition {
         }
     }
 
+    /// Whether it asks for nothing but to be in some lists.
+    pub fn only_asks_for_lists(&self) -> bool {
+        match self {
+            Condition::In(_) => true,
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().all(Self::only_asks_for_lists),
+            _ => false,
+        }
+    }
+
     /// Whether it takes frequencies to decide it, and not only presence.
     pub fn has_scores(&self) -> bool {
         match self {

@@ -1,6 +1,6 @@
 //! Which groups have a list's postings.
 
-use epochal_model::{GroupId, Index, Placement, Seq, Term};
+use epochal_model::{GroupId, Grouping, Index, Placement, Seq, Term};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use std::sync::Arc;
@@ -10,9 +10,14 @@ pub enum Place {
     Whole(GroupId),
     /// The list is of one hot term. For each of its placements, oldest first: its first seq, and the group of each piece.
     Split(Arc<[(Seq, Vec<GroupId>)]>),
+    /// The list is of a pattern, so any of these groups may have a version. It never drives. From cluster version 10.
+    Everywhere(Grouping),
 }
 
 impl Place {
+    /// A pass asks about a list that is [everywhere](Place::Everywhere) as if this group had it. No true group has the number.
+    pub const EVERY_GROUP: GroupId = GroupId(u16::MAX);
+
     pub fn of(index: &Index, term: &Term) -> Place {
         let Some(split) = index.split(term) else { return Place::Whole(index.group_of(term)) };
         let groups =
@@ -28,7 +33,7 @@ impl Place {
     pub fn whole(&self) -> Option<GroupId> {
         match self {
             Place::Whole(group) => Some(*group),
-            Place::Split(_) => None,
+            Place::Split(_) | Place::Everywhere(_) => None,
         }
     }
 
@@ -36,6 +41,7 @@ impl Place {
     pub fn groups(&self) -> SmallVec<[GroupId; 8]> {
         let mut groups: SmallVec<_> = match self {
             Place::Whole(group) => return smallvec![*group],
+            Place::Everywhere(_) => return smallvec![Place::EVERY_GROUP],
             Place::Split(placements) => placements.iter().flat_map(|(_, groups)| groups).copied().collect(),
         };
         groups.sort_unstable();
@@ -68,6 +74,7 @@ impl Place {
     pub fn group_at(&self, seq: Seq) -> Option<GroupId> {
         match self {
             Place::Whole(group) => Some(*group),
+            Place::Everywhere(_) => Some(Place::EVERY_GROUP),
             Place::Split(placements) => {
                 let (_, groups) = placements.iter().rfind(|(from, _)| *from <= seq)?;
                 groups.get(Placement::piece_of(seq, groups.len())).copied()

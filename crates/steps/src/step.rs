@@ -66,6 +66,7 @@ impl Step {
     /// Whether it walks a dictionary, which a gateway asks of all groups alike.
     pub fn is_for_every_group(&self) -> bool {
         matches!(self.0, Request::Expand(_) | Request::Survey(_) | Request::Gather(_) | Request::Newest(_))
+            || matches!(self.0, Request::Sift(_))
             || matches!(&self.0, Request::Spell(it) if !it.typos.is_empty())
     }
 
@@ -146,6 +147,8 @@ pub enum Request {
     Gather(Vec<Gathering>),
     /// Likewise.
     Newest(Box<NewestWanted>),
+    /// Likewise. For each range, which of some versions have a word in it. It may take [`Expansion::looks`] in all parts together.
+    Sift(Vec<(Expansion, PackedSeqs)>),
 }
 
 /// Asks for the page of a search that is just one range of words.
@@ -247,7 +250,7 @@ impl Request {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
             Request::Expand(_) | Request::HasPositions(_) | Request::Survey(_) => Box::new([].into_iter()),
-            Request::Gather(_) | Request::Newest(_) => Box::new([].into_iter()),
+            Request::Gather(_) | Request::Newest(_) | Request::Sift(_) => Box::new([].into_iter()),
             Request::ScoreAll { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Occurrences { terms, .. } => Box::new(terms.iter().map(|(term, _)| term)),
             Request::Positions(wanted) => Box::new(wanted.terms.iter()),
@@ -311,6 +314,8 @@ pub enum Reply {
     Gathered(Vec<Option<Gathered>>),
     /// Among these are the group's newest. `None` if the looks ran out.
     Newest(Option<Vec<Version>>),
+    /// For each range, those that have it. `None` if the looks ran out.
+    Sifted(Vec<Option<PackedSeqs>>),
 }
 
 impl Reply {
@@ -328,6 +333,7 @@ impl Reply {
             Reply::Spelt(spelt) => spelt.bytes(),
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
             Reply::Newest(versions) => versions.as_deref().map_or(0, size_of_val),
+            Reply::Sifted(all) => all.iter().flatten().map(PackedSeqs::unpacked_bytes).fold(0, usize::saturating_add),
             Reply::Gathered(all) => {
                 all.iter().flatten().map(|it| it.seqs.unpacked_bytes()).fold(0, usize::saturating_add)
             }

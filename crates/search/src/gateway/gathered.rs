@@ -6,6 +6,7 @@
 use super::expand::TermRange;
 use super::patterns::STEPS_BESIDE_ANOTHER_WAY;
 use super::{Groups, Searcher};
+use crate::packing::PackedSeqs;
 use crate::step::{Expansion, Gathering, Reply, Request, unexpected};
 use epochal_model::{Account, Error, GroupId, Query, Seq, Term};
 use futures::future::try_join_all;
@@ -22,11 +23,13 @@ pub struct Holders<'q> {
     pub start: Seq,
     /// About how many postings the last steps have met, or would have. `None` if it is too wide to tell.
     pub postings: Option<u64>,
+    /// About how many postings the next step is to take from each group. It takes none if that is zero.
+    pub wanted: u32,
 }
 
 impl<'q> Holders<'q> {
-    pub fn unknown(range: &'q Query) -> Holders<'q> {
-        Holders { range, seqs: Vec::new(), start: Seq::MAX, postings: Some(0) }
+    pub fn unknown(range: &'q Query, wanted: u32) -> Holders<'q> {
+        Holders { range, seqs: Vec::new(), start: Seq::MAX, postings: Some(0), wanted }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -42,21 +45,24 @@ impl<G: Groups> Searcher<'_, G> {
         range.expansion(0, looks / u32::from(self.index.groups.count))
     }
 
-    /// Goes on with those that are not whole, for about `max` postings of each in each group. A group that has more gives
+    /// Goes on with those that are not whole, for the postings that are wanted of each. A group that has more gives
     /// its newest if it `takes_newest`, and otherwise none.
     pub(super) async fn gather_holders(
         &self,
         all: &mut [Holders<'_>],
-        max: u32,
         takes_newest: bool,
         account: &Account,
     ) -> Result<(), Error> {
-        let mut unfinished = Vec::from_iter(all.iter_mut().filter(|it| !it.is_whole()));
+        let mut unfinished = Vec::from_iter(all.iter_mut().filter(|it| !it.is_whole() && it.wanted > 0));
         if unfinished.is_empty() {
             return Ok(());
         }
-        let wanted =
-            |it: &&mut Holders| Gathering { pattern: self.pattern_of(it.range), below: it.start, max, takes_newest };
+        let wanted = |it: &&mut Holders| Gathering {
+            pattern: self.pattern_of(it.range),
+            below: it.start,
+            max: it.wanted,
+            takes_newest,
+        };
         let wanted = Vec::from_iter(unfinished.iter().map(wanted));
         let ask = async |group| {
             let reply = self.ask(group, Request::Gather(wanted.clone())).await?;
@@ -85,6 +91,32 @@ impl<G: Groups> Searcher<'_, G> {
             self.groups.give_way().await?;
         }
         Ok(())
+    }
+
+    /// For each of some ranges, those of some ascending versions that have a word in it, in any order. `None` if one is too wide.
+    pub(super) async fn sift(
+        &self,
+        questions: &[(&Query, Vec<Seq>)],
+        account: &Account,
+    ) -> Result<Option<Vec<Vec<Seq>>>, Error> {
+        let wanted =
+            Vec::from_iter(questions.iter().map(|(range, seqs)| (self.pattern_of(range), PackedSeqs::new(seqs))));
+        let ask = async |group| {
+            let reply = self.ask(group, Request::Sift(wanted.clone())).await?;
+            account.charge(reply.bytes().saturating_mul(BYTES_FOR_A_POSTING / size_of::<Seq>()))?;
+            match reply {
+                Reply::Sifted(shares) if shares.len() == wanted.len() => Ok(shares),
+                _ => Err(unexpected(group)),
+            }
+        };
+        let mut holders = vec![Vec::new(); questions.len()];
+        for shares in try_join_all(Vec::from_iter(self.searched_groups().map(ask))).await? {
+            for (holders, share) in holders.iter_mut().zip(shares) {
+                let Some(share) = share else { return Ok(None) };
+                holders.extend(share.unpack()?);
+            }
+        }
+        Ok(Some(holders))
     }
 
     /// About how many postings a range had when a search last told.

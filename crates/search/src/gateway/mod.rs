@@ -1,11 +1,13 @@
 //! The gateway's side of a search: compile it, learn what is needed to plan it, run its passes, and merge their results.
 
 mod blend;
+mod census;
 mod check;
 mod compile;
 mod estimates;
 mod execute;
 mod expand;
+mod fields_apart;
 mod fuzzy;
 mod gathered;
 mod known_weights;
@@ -282,7 +284,7 @@ impl<'a, G: Groups> Searcher<'a, G> {
         loop {
             let presumed = self.measure_if_needed(&mut query, search, may_presume).await?;
             let mut plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
-            plan.tells_lengths = self.groups.cluster_version() >= ClusterVersion::V10;
+            plan.is_for_new_nodes = self.groups.cluster_version() >= ClusterVersion::V10;
             plan.presume(presumed);
             let outcome = self.execute(&plan).await;
             self.groups.note_plan(&plan);

@@ -3,15 +3,20 @@
 //! If it has few terms, they are named, so that a driver's postings can tell of them. Otherwise each group's share is one list,
 //! which that group finds for itself. What is too wide even for that is left to a column, to reading documents, or
 //! to many short steps through the dictionaries.
+//!
+//! A pass that only probes for a pattern takes all of its shares for one list, and so keeps one frequency for each candidate.
 
-use super::compile::field;
+use super::compile::{Compiled, CompiledList, field};
 use super::expand::{TermRange, word_of};
 use super::{Groups, Searcher};
+use crate::condition::ListId;
 use crate::shortcut::Shortcut;
 use crate::step::{Reply, Request, unexpected};
 use epochal_model::{Error, FieldId, FieldKind, Query, Surveyed};
 use futures::future::try_join_all;
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
 /// Terms are named if they fill no more than this share of a step.
 const STEPS_PER_NAMED_TERM: u32 = 32;
@@ -19,6 +24,26 @@ const STEPS_PER_NAMED_TERM: u32 = 32;
 const MAX_STEPS: u32 = 1024;
 /// So many, if a column or reading documents can decide it too.
 pub const STEPS_BESIDE_ANOTHER_WAY: u32 = 256;
+
+impl Compiled {
+    /// The numbers of the shares of each pattern that has several, and that has none among some drivers. The query names
+    /// a pattern's shares only together, as the options of a union.
+    pub(super) fn patterns_beside(&self, drivers: &[ListId]) -> Vec<Range<u32>> {
+        let are_of_one = |a: &CompiledList, b: &CompiledList| match (&a.pattern, &b.pattern) {
+            (Some(a), Some(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        };
+        let (mut patterns, mut end) = (Vec::new(), 0);
+        for shares in self.lists.chunk_by(are_of_one) {
+            let numbers = end..end + shares.len() as u32;
+            end = numbers.end;
+            if shares.len() > 1 && !drivers.iter().any(|driver| numbers.contains(&driver.0)) {
+                patterns.push(numbers);
+            }
+        }
+        patterns
+    }
+}
 
 impl<G: Groups> Searcher<'_, G> {
     /// Takes a range or a pattern of an indexed field. `None` if it is too wide, or cannot be surveyed.

@@ -1,12 +1,14 @@
 //! Chooses which lists drive a search, in what order, and how their passes add up.
 
 use super::compile::{Compiled, CompiledList};
+use super::fields_apart::FieldsApart;
 use super::presumed::Presumed;
 use crate::Limits;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::limits::HIGH_COUNT_LIMIT;
 use crate::order::{self, Threshold};
 use crate::phrase::PhraseList;
+use crate::place::Place;
 use crate::score::{Bm25, Score};
 use crate::shortcut::Shortcut;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
@@ -52,14 +54,16 @@ pub struct Plan<'a> {
     /// See [`Drivers::stood_for`].
     stood_for: Vec<ListId>,
     pub(super) overlap: Overlap,
+    /// Set if each pass is to overlook the other drivers' fields.
+    apart: Option<FieldsApart>,
     /// The counting may end at so many matches. It is zero if the statistics have answered for it.
     pub(super) count_limit: u64,
     /// If set, a single driver with more postings than this is to be declined.
     max_postings: Option<u64>,
     /// If set, it holds for the first stage.
     pub(super) presumed: Option<Presumed>,
-    /// Whether the nodes are new enough to be told the estimates.
-    pub(super) tells_lengths: bool,
+    /// Whether the nodes are new enough to be told the estimates, and to take a pattern for one list.
+    pub(super) is_for_new_nodes: bool,
 }
 
 /// What is done about a document that is in several drivers.
@@ -119,18 +123,26 @@ impl<'a> Plan<'a> {
             false => Overlap::Excluded,
         };
         let postings = |id: &ListId| query.list(*id).estimate.unwrap_or(0);
+        let counts_each_once = overlap == Overlap::Excluded && !query.is_scored;
         match overlap {
             // The first list is tested against no other, so it had better be the longest.
-            Overlap::Excluded if !query.is_scored => {
-                drivers.sort_by_key(|id| Reverse(postings(id)));
-                query.order_by_probes(&mut drivers);
-            }
+            _ if counts_each_once => drivers.sort_by_key(|id| Reverse(postings(id))),
             // Rare terms score best, and may raise the threshold above all that the common ones can offer, as in MaxScore.
             _ => drivers.sort_by_key(postings),
         }
         if overlap == Overlap::Merged && stood_for.is_empty() {
             query.put_words_first(&mut drivers);
         }
+        // A word that the query names again, as in a phrase, is known to a pass that has it for a driver, and to no other.
+        let may_part = (overlap == Overlap::Merged || counts_each_once) && stood_for.is_empty();
+        let apart = may_part.then(|| FieldsApart::of(query, &drivers)).flatten();
+        let apart =
+            apart.filter(|it| (!counts_each_once || it.has_conjunctions()) && query.namesakes(&drivers).is_empty());
+        if counts_each_once && apart.is_none() {
+            query.order_by_probes(&mut drivers);
+        }
+        Shortcut::FieldsApart.note_if(|| apart.is_some() && !counts_each_once);
+        Shortcut::FieldsCountedApart.note_if(|| apart.is_some() && counts_each_once);
 
         let count_limit = query.count_limit(search, &drivers, &seqs);
         Shortcut::MergedPasses.note_if(|| overlap == Overlap::Merged);
@@ -151,10 +163,11 @@ impl<'a> Plan<'a> {
             drivers,
             stood_for,
             overlap,
+            apart,
             count_limit,
             max_postings,
             presumed: None,
-            tells_lengths: false,
+            is_for_new_nodes: false,
         }
     }
 
@@ -171,6 +184,7 @@ impl<'a> Plan<'a> {
             goal: Arc::new(Goal { presumption: Since(None), ..Goal::clone(&self.goal) }),
             drivers: self.drivers.clone(),
             stood_for: self.stood_for.clone(),
+            apart: self.apart.clone(),
             count_limit: query.count_limit(self.search, &self.drivers, &self.seqs),
             presumed: None,
             ..*self
@@ -185,7 +199,8 @@ impl<'a> Plan<'a> {
     pub(super) fn pass(&self, number: usize, count_limit: u64, threshold: Option<&Hit>) -> Option<Pass> {
         let query = self.query;
         let driver = self.drivers[number];
-        let mut earlier = self.drivers[..number].to_vec();
+        let is_foreign = |list| self.apart.as_ref().is_some_and(|apart| apart.is_foreign(list, driver));
+        let mut earlier = Vec::from_iter(self.drivers[..number].iter().copied().filter(|&list| !is_foreign(list)));
         let mut absent = Vec::new();
         if self.overlap == Overlap::Excluded && !self.stood_for.is_empty() {
             // The keyword's list is the first. Its pass counts those who have the words that it stands for, and no others.
@@ -203,15 +218,22 @@ impl<'a> Plan<'a> {
             return None;
         }
         let present = query.namesakes(&[driver]);
-        let is_absent = |list| earlier.binary_search(&list).is_ok() || absent.contains(&list);
+        let patterns = if self.is_for_new_nodes { query.patterns_beside(&self.drivers[..=number]) } else { Vec::new() };
+        Shortcut::PatternAsOneList.note_if(|| !patterns.is_empty());
+        // The first share of each stands for the others.
+        let is_stood_for = |ListId(list)| patterns.iter().any(|shares| shares.start < list && list < shares.end);
+        let is_absent = |list| {
+            earlier.binary_search(&list).is_ok() || absent.contains(&list) || is_stood_for(list) || is_foreign(list)
+        };
         let known = |list| {
             if list == driver || present.contains(&list) { Some(true) } else { is_absent(list).then_some(false) }
         };
         let mut condition = query.condition.given(&known);
         let mut score = query.score.given(&known);
         if self.overlap == Overlap::Excluded {
-            condition =
-                Condition::all(earlier.iter().filter_map(|&list| self.exclusion(list, driver)).chain([condition]));
+            let exclusions = earlier.iter().filter_map(|&list| self.exclusion(list, driver));
+            let of_fields = self.apart.iter().flat_map(|apart| apart.exclusions(driver));
+            condition = Condition::all(exclusions.chain([condition]).chain(of_fields));
         }
 
         condition = condition.with_its_seqs();
@@ -266,13 +288,16 @@ impl<'a> Plan<'a> {
                     measure: list.pattern.is_none() && (!list.is_measured || !score.is_weighed()),
                     pattern: Since(list.pattern.clone()),
                 },
-                place: list.place.clone(),
+                place: match patterns.iter().any(|shares| shares.start == id.0) {
+                    true => Place::Everywhere(self.index.groups),
+                    false => list.place.clone(),
+                },
                 is_disjoint: list.is_disjoint(),
                 mark: list.mark,
                 is_in_signature,
                 weights: list.terms.iter().filter(|_| is_tested).map(weight).collect(),
                 phrase: Since(phrase_of(id)),
-                estimate: Since(list.estimate.filter(|_| self.tells_lengths && id != driver && !is_in_signature)),
+                estimate: Since(list.estimate.filter(|_| self.is_for_new_nodes && id != driver && !is_in_signature)),
             }
         };
         let range_postings = self.range_postings(driver, lists.len() > 1, &condition, count_limit);
@@ -361,6 +386,9 @@ impl fmt::Display for Plan<'_> {
             Overlap::Impossible => {}
             Overlap::Excluded => write!(f, " each of {} passes excludes the earlier;", self.drivers.len())?,
             Overlap::Merged => write!(f, " {} passes are merged;", self.drivers.len())?,
+        }
+        if self.apart.is_some() {
+            write!(f, " each keeps to its field;")?;
         }
         let mut probed = Vec::new();
         self.query.condition.probed_lists(&mut probed);
@@ -536,11 +564,12 @@ impl Compiled {
         } else if list.keywords.is_none() && list.mark.is_none() {
             return postings;
         }
-        // A keyword's list covers only the words that are commoner, and would have all of its postings probed for others.
-        let is_rarer_word = |word: &CompiledList| {
-            word.field == list.signed_text && word.estimate.is_some_and(|length| length < postings)
+        // A keyword's list covers only one text's words that are commoner, and would have all of its postings probed for others.
+        let is_uncovered = |word: &CompiledList| match word.field == list.signed_text {
+            true => word.estimate.is_some_and(|length| length < postings),
+            false => word.field.is_some() && word.field == word.signed_text,
         };
-        if list.keywords.is_some() && self.lists.iter().take(MAX_COMPARED_LISTS).any(is_rarer_word) {
+        if list.keywords.is_some() && self.lists.iter().take(MAX_COMPARED_LISTS).any(is_uncovered) {
             postings =
                 postings.saturating_mul(if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP });
         }

@@ -1,36 +1,35 @@
 //! Answers a search that is nothing but ranges of words, as the first keystrokes of a search box are.
 //!
 //! A range scores a constant, so a document's score follows from which ranges it has: its *class*. The page is the newest
-//! of the best classes. So the gateway [gathers](super::gathered) the newest postings of each range, and ever more of them,
-//! until no document that it knows too little of can reach the page. The page of a lone range is just each group's newest.
+//! of the best classes. So the gateway [gathers](super::gathered) a few of the newest postings of each range. Those of the rarest
+//! reach back furthest, so it has the groups *sift* them for the other ranges, and gathers ever more of the rarest alone, until no
+//! document that it knows too little of can reach the page. The page of a lone range is just each group's newest.
 
+use super::census::{Census, Class, Standing};
 use super::gathered::Holders;
 use super::rewrite::{bare_search, holds_throughout, is_text};
 use super::two_phase::{best_score, total, with_checks_as};
 use super::{Groups, Searcher};
 use crate::condition::Condition;
 use crate::limits::HIGH_COUNT_LIMIT;
-use crate::order::{self, NormalizedKey, Threshold};
+use crate::order::{self, Threshold};
 use crate::shortcut::Shortcut;
 use crate::step::{NewestWanted, Reply, Request, Version, unexpected};
-use epochal_model::{Error, Found, Hit, Query, Search, Seq, SortBy, SortKey, Value};
+use epochal_model::{Account, Error, Found, Hit, Query, Search, Seq, SortBy, SortKey, Value};
 use futures::future::try_join_all;
 use std::cmp::Reverse;
 
 /// Each doubles the classes.
 pub const MAX_RANGES: usize = 6;
 /// The first round takes this part of a short list from each group,
-const FIRST_SHARES_OF_A_LIST: u32 = 16;
+const FIRST_SHARES_OF_A_LIST: u32 = 128;
 /// and each further round so many times as much, up to this part of a chunk.
 const GROWTH: u32 = 8;
 const SHARES_OF_A_CHUNK: u32 = 4;
 /// After so many rounds the search is left to passes.
-const MAX_ROUNDS: usize = 8;
-
-/// A bit for each range that a document has.
-type Class = usize;
-/// A document's place in the order, or a bound of that. The higher comes first.
-type Standing = (NormalizedKey, Seq);
+const MAX_ROUNDS: usize = 20;
+/// The most documents among which passes are asked for the page.
+const MAX_ENTRANTS: usize = 2 * HIGH_COUNT_LIMIT as usize;
 
 /// Whether a search, whose deferred checks are these, is one of those.
 pub fn applies(searcher: &Searcher<'_, impl Groups>, search: &Search, checks: &[&Query]) -> bool {
@@ -54,55 +53,6 @@ pub fn applies(searcher: &Searcher<'_, impl Groups>, search: &Search, checks: &[
         && aggregations.is_empty()
 }
 
-/// What the postings so far tell.
-struct Census {
-    /// So many documents are sure to match.
-    matches: u64,
-    /// Those whose classes are known, with their scores.
-    decided: Vec<(Standing, f32)>,
-    /// No other match stands higher.
-    rival: Option<Standing>,
-}
-
-impl Census {
-    fn new(search: &Search, all: &[Holders], scores: &[Option<f32>]) -> Census {
-        let mut postings: Vec<(Seq, u8)> = Vec::with_capacity(all.iter().map(|it| it.seqs.len()).sum());
-        all.iter().zip(0..).for_each(|(it, bit)| postings.extend(it.seqs.iter().map(|&seq| (seq, 1 << bit))));
-        // The stable sort merges the ranges.
-        postings.sort_by_key(|&(seq, _)| seq);
-        let unknown_at = |seq: Seq| all.iter().rfold(0, |class, it| class << 1 | Class::from(seq < it.start));
-        let standing = |class: Class, seq: Seq| {
-            let score = scores[class]?;
-            Some((
-                if search.sort[0].by == SortBy::Score { order::score_key(&search.sort[0], score.into()) } else { 0 },
-                seq,
-            ))
-        };
-        let unseen = all.iter().filter_map(|it| it.start.checked_sub(1));
-        let rival = unseen.filter_map(|seq| standing(unknown_at(seq), seq)).max();
-        let mut census = Census { matches: 0, decided: Vec::new(), rival };
-        for document in postings.chunk_by(|a, b| a.0 == b.0) {
-            let (seq, class) = (document[0].0, document.iter().fold(0, |class, it| class | Class::from(it.1)));
-            let highest = class | unknown_at(seq);
-            census.matches += u64::from(scores[class].is_some());
-            match scores[class].filter(|&score| scores[highest] == Some(score)) {
-                Some(score) => census.decided.extend(standing(class, seq).map(|it| (it, score))),
-                None => census.rival = census.rival.max(standing(highest, seq)),
-            }
-        }
-        census
-    }
-
-    /// Keeps the best so many that beat the rival. The next becomes the rival.
-    fn keep_best(&mut self, len: usize) {
-        self.decided.retain(|&(standing, _)| Some(standing) > self.rival);
-        if self.decided.len() > len {
-            self.rival = Some(self.decided.select_nth_unstable_by_key(len, |it| Reverse(it.0)).1.0);
-            self.decided.truncate(len);
-        }
-    }
-}
-
 impl<G: Groups> Searcher<'_, G> {
     /// `None` if that would take too many postings.
     pub(super) async fn search_ranges_alone(&self, search: &Search, ranges: &[&Query]) -> Result<Option<Found>, Error> {
@@ -117,8 +67,8 @@ impl<G: Groups> Searcher<'_, G> {
         let (limits, account) = (self.groups.limits(), self.groups.account().part());
         let most = (limits.chunk_postings / SHARES_OF_A_CHUNK).max(1);
         let of_count = search.count_up_to as u32 / u32::from(self.index.groups.count);
-        let mut max = (limits.short_list / FIRST_SHARES_OF_A_LIST).max(of_count + of_count / 2).clamp(1, most);
-        let mut all = Vec::from_iter(ranges.iter().map(|range| Holders::unknown(range)));
+        let first = (limits.short_list / FIRST_SHARES_OF_A_LIST).max(of_count + of_count / 2).clamp(1, most);
+        let mut all = Vec::from_iter(ranges.iter().map(|range| Holders::unknown(range, first)));
         let (mut page, mut entrants) = ((depth == 0).then(Vec::new), 2 * depth);
         if let ([range], Some(score), 1..) = (ranges, scores[1], depth) {
             let Some(hits) = self.newest_of(range, search, depth, score).await? else { return Ok(None) };
@@ -129,30 +79,77 @@ impl<G: Groups> Searcher<'_, G> {
             }
             page = Some(hits);
         }
+        let (mut sifted, mut last_wanted) = (Vec::new(), vec![first; all.len()]);
         for _ in 0..MAX_ROUNDS {
-            self.gather_holders(&mut all, max, true, &account).await?;
+            self.gather_holders(&mut all, true, &account).await?;
             if all.iter().any(|it| it.postings.is_none()) {
                 break;
             }
             let scratch = account.part();
-            let for_a_posting = size_of::<(Seq, u8)>() + size_of::<(Standing, f32)>();
-            scratch.charge(2 * for_a_posting * all.iter().map(|it| it.seqs.len()).sum::<usize>())?;
-            let mut census = Census::new(search, &all, &scores);
+            scratch.charge(Census::BYTES_FOR_A_POSTING * all.iter().map(|it| it.seqs.len()).sum::<usize>())?;
+            let mut census = Census::new(search, &all, &sifted, &scores);
             let is_counted = census.matches > search.count_up_to || census.rival.is_none();
+            let mut has_spare_entrants = false;
             if page.is_none() {
-                census.keep_best(entrants);
+                has_spare_entrants = census.keep_best(entrants) && entrants < MAX_ENTRANTS;
                 if census.decided.len() >= depth || census.rival.is_none() {
                     page = self.page_among(search, depth, &census).await?;
-                    entrants = entrants.saturating_mul(GROWTH as usize).min(HIGH_COUNT_LIMIT as usize * 2);
+                    entrants = entrants.saturating_mul(GROWTH as usize).min(MAX_ENTRANTS);
                 }
             }
             if let Some(hits) = page.take_if(|_| is_counted) {
                 Shortcut::RangesAlone.note();
                 return Ok(Some(found(search, hits, census.matches)));
             }
-            max = max.saturating_mul(GROWTH).min(most);
+
+            all.iter_mut().for_each(|it| it.wanted = 0);
+            let doubtful = census.take_doubtful(if page.is_none() { most as usize } else { 0 });
+            if page.is_none() && has_spare_entrants {
+                continue;
+            } else if !doubtful.is_empty() {
+                Shortcut::SiftedRanges.note();
+                let Some(classes) = self.classes_of(doubtful, &all, &account).await? else { break };
+                account.charge(2 * size_of_val(&classes[..]))?;
+                sifted.extend(classes);
+                sifted.sort();
+                continue;
+            } else if all.iter().all(Holders::is_whole) {
+                break;
+            }
+            // A count needs them all. The page needs only the one that hides the best document, which is mostly the rarest.
+            let leader = census.unseen.filter(|_| page.is_none()).map(|(_, range)| range);
+            for range in (0..all.len()).filter(|&range| leader.is_none_or(|leader| leader == range)) {
+                last_wanted[range] = last_wanted[range].saturating_mul(GROWTH).min(most);
+                all[range].wanted = last_wanted[range];
+            }
         }
         Ok(None)
+    }
+
+    /// Completes the classes of some ascending versions, by the ranges that have not been gathered so far down.
+    async fn classes_of(
+        &self,
+        mut versions: Vec<(Seq, Class)>,
+        all: &[Holders<'_>],
+        account: &Account,
+    ) -> Result<Option<Vec<(Seq, Class)>>, Error> {
+        let (mut bits, mut questions) = (Vec::new(), Vec::new());
+        for (bit, holders) in all.iter().enumerate() {
+            let seqs = Vec::from_iter(versions.iter().map(|&(seq, _)| seq).take_while(|&seq| seq < holders.start));
+            if !seqs.is_empty() {
+                bits.push(bit);
+                questions.push((holders.range, seqs));
+            }
+        }
+        let Some(answers) = self.sift(&questions, &account.part()).await? else { return Ok(None) };
+        for (bit, seq) in
+            bits.into_iter().zip(answers).flat_map(|(bit, seqs)| seqs.into_iter().map(move |it| (bit, it)))
+        {
+            if let Ok(place) = versions.binary_search_by_key(&seq, |it| it.0) {
+                versions[place].1 |= 1 << bit;
+            }
+        }
+        Ok(Some(versions))
     }
 
     /// The page of a lone range, which takes one step to each group. `None` if that is too wide.

@@ -20,9 +20,9 @@ impl Plan<'_> {
     /// The places of the drivers in each stage. None is empty.
     pub(super) fn stages(&self) -> Vec<Range<usize>> {
         let mut stages = self.stages_by_weight();
-        // A long list of another text must be probed for, or have its rows read. The passes before it often leave it nothing to do.
+        // A long list of the longest text must be probed for, or have its rows read. The passes before it often leave it nothing to do.
         let long = u64::from(self.limits.short_list) / 2;
-        let cut = self.query.first_of_another_text(&self.drivers, long).filter(|_| self.overlap == Overlap::Merged);
+        let cut = self.query.first_of_the_last_text(&self.drivers, long).filter(|_| self.overlap == Overlap::Merged);
         if let Some(cut) = cut
             && let Some(place) = stages.iter().position(|stage| stage.start < cut && cut < stage.end)
         {

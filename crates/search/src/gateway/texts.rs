@@ -27,17 +27,19 @@ impl Compiled {
         harmless
     }
 
-    /// The place of the first of some lists that has over so many postings, once they have come to a second text.
-    pub(super) fn first_of_another_text(&self, lists: &[ListId], postings: u64) -> Option<usize> {
-        let text = lists.iter().find_map(|&id| self.list(id).signed_text)?;
-        let mixed = lists.iter().position(|&id| self.list(id).signed_text.is_some_and(|own| own != text))?;
-        (mixed..lists.len()).find(|&place| self.list(lists[place]).estimate > Some(postings))
+    /// The place of the first of some lists that has over so many postings, is of the same text as the last, and follows one of another.
+    pub(super) fn first_of_the_last_text(&self, lists: &[ListId], postings: u64) -> Option<usize> {
+        let text_of = |id: &ListId| self.list(*id).signed_text;
+        let last = lists.iter().rev().find_map(text_of)?;
+        let other = lists.iter().position(|id| text_of(id).is_some_and(|own| own != last))?;
+        (other..lists.len())
+            .find(|&at| text_of(&lists[at]) == Some(last) && self.list(lists[at]).estimate > Some(postings))
     }
 
     /// Turns the drivers of a count round, if that takes fewer probes. Where all words must be in one text, a pass that excludes
     /// one word of a text need not probe for the others.
     pub(super) fn order_by_probes(&self, drivers: &mut [ListId]) {
-        if drivers.len() > MAX_ORDERED_DRIVERS || self.first_of_another_text(drivers, 0).is_none() {
+        if drivers.len() > MAX_ORDERED_DRIVERS || self.first_of_the_last_text(drivers, 0).is_none() {
             return;
         }
         let as_they_were = self.probes(drivers);

@@ -86,9 +86,14 @@ impl<G: Groups> Searcher<'_, G> {
         let short_list = self.groups.limits().short_list;
         let mut room = GATHERED_LISTS * u64::from(short_list);
         let may_fit = |check: &&&Query| is_range(check) && self.recalled_postings(check).is_none_or(|it| it <= room);
-        let mut all =
-            Vec::from_iter(checks.iter().filter(may_fit).take(ranges_alone::MAX_RANGES).map(|it| Holders::unknown(it)));
-        self.gather_holders(&mut all, short_list, false, &self.groups.account().part()).await?;
+        let mut all = Vec::from_iter(
+            checks
+                .iter()
+                .filter(may_fit)
+                .take(ranges_alone::MAX_RANGES)
+                .map(|it| Holders::unknown(it, short_list.max(1))),
+        );
+        self.gather_holders(&mut all, false, &self.groups.account().part()).await?;
         for it in &all {
             // One that is not whole would not be so the next time either.
             let least = if it.is_whole() { 0 } else { 2 * room };

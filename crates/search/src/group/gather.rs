@@ -1,29 +1,29 @@
-//! Gives a gateway the newest postings of a range of words, which it takes from as few parts as it can.
+//! Gives a gateway the newest postings of a range of words, which it takes from as few parts as it can, or those among some versions.
 
 use super::patterns::{self, Lists};
 use crate::packing::PackedSeqs;
 use crate::step::{Expansion, Gathered, Gathering};
 use epochal_model::Seq;
-use epochal_store::{Masks, Sieve, Snapshot};
+use epochal_store::{Masks, Part, Sieve, Snapshot, count_values};
 use std::ops::Range;
 
 /// A pattern's lists a *window* at a time, the newest first. Each window is a range of seqs that begins where some part does.
-pub struct Windows<'a, 'p> {
+struct Windows<'a, 'p> {
     snapshot: &'a Snapshot,
     pattern: &'p Expansion,
     /// Ascending.
     starts: Vec<Seq>,
     /// Where the next window ends.
-    pub end: Seq,
+    end: Seq,
     /// What is left of [`Expansion::looks`].
-    pub looks: usize,
+    looks: usize,
 }
 
 /// The looks have run out.
 pub struct TooWide;
 
 impl<'a, 'p> Windows<'a, 'p> {
-    pub fn below(snapshot: &'a Snapshot, pattern: &'p Expansion, below: Seq) -> Windows<'a, 'p> {
+    fn below(snapshot: &'a Snapshot, pattern: &'p Expansion, below: Seq) -> Windows<'a, 'p> {
         let spans = || snapshot.parts().map(|part| part.seqs()).filter(|seqs| !seqs.is_empty() && seqs.start < below);
         let mut starts = Vec::from_iter(spans().map(|seqs| seqs.start));
         starts.sort_unstable();
@@ -33,10 +33,11 @@ impl<'a, 'p> Windows<'a, 'p> {
     }
 
     /// The lists may also have postings outside the window.
-    pub fn next(&mut self) -> Result<Option<(Range<Seq>, Lists<'a>)>, TooWide> {
+    fn next(&mut self) -> Result<Option<(Range<Seq>, Lists<'a>)>, TooWide> {
         let Some(start) = self.starts.pop() else { return Ok(None) };
         let window = start..std::mem::replace(&mut self.end, start);
-        let lists = patterns::lists_within(self.snapshot, self.pattern, &window, &mut self.looks).ok_or(TooWide)?;
+        let parts = self.snapshot.parts().filter(|it| it.seqs().start < window.end && window.start < it.seqs().end);
+        let lists = patterns::lists_in(self.snapshot, self.pattern, parts, &mut self.looks).ok_or(TooWide)?;
         Ok(Some((window, lists)))
     }
 }
@@ -79,4 +80,19 @@ pub fn gather(snapshot: &Snapshot, wanted: &Gathering) -> Result<Gathered, TooWi
     seqs.sort();
     seqs.dedup();
     Ok(Gathered { seqs: PackedSeqs::new(&seqs), start, postings: postings as u64 })
+}
+
+/// Those of some ascending seqs that have a word in a range.
+pub fn sift(snapshot: &Snapshot, pattern: &Expansion, seqs: &[Seq]) -> Result<PackedSeqs, TooWide> {
+    let has_any = |part: &Part| {
+        let Range { start, end } = part.seqs();
+        seqs.get(seqs.partition_point(|&seq| seq < start)).is_some_and(|&seq| seq < end)
+    };
+    let (parts, mut looks) = (snapshot.parts().filter(has_any), pattern.looks as usize);
+    let mut are_present = vec![false; seqs.len()];
+    for (_, postings, _) in patterns::lists_in(snapshot, pattern, parts, &mut looks).ok_or(TooWide)? {
+        count_values(seqs.len());
+        postings.contains(seqs, &mut are_present);
+    }
+    Ok(PackedSeqs::new(&Vec::from_iter(seqs.iter().zip(are_present).filter(|it| it.1).map(|it| *it.0))))
 }

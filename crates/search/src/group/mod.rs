@@ -34,6 +34,7 @@ mod window;
 
 pub use filter_cache::FilterCache;
 
+use crate::packing::PackedSeqs;
 use crate::step::{Answer, Reply, Request, Step};
 use epochal_model::{Account, Error, GroupId, IndexId};
 use epochal_store::Snapshot;
@@ -74,6 +75,10 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Spell(wanted) => spell::answer(snapshot, wanted)?,
         Request::Sweep(wanted) => Box::pin(sweep::answer(snapshot, group, wanted, peers)).await?,
         Request::Gather(all) => Reply::Gathered(all.iter().map(|it| gather::gather(snapshot, it).ok()).collect()),
+        Request::Sift(all) => {
+            let sift = |(pattern, seqs): &(_, PackedSeqs)| Ok(gather::sift(snapshot, pattern, &seqs.unpack()?).ok());
+            Reply::Sifted(all.iter().map(sift).collect::<Result<_, Error>>()?)
+        }
         Request::Newest(wanted) => Reply::Newest(newest::newest(snapshot, wanted).ok()),
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,

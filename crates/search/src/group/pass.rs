@@ -28,12 +28,13 @@ use super::{Peers, dictionary, ranges, tallies};
 use crate::condition::{Condition, Truth};
 use crate::facts;
 use crate::order::Threshold;
+use crate::place::Place;
 use crate::score::Score;
 use crate::shortcut::Shortcut;
 use crate::step::{Goal, List, ListStatistics, Pass, PassResults, Reply};
 use crate::tuning::rounds::{
-    CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND,
-    STANDARD_ERRORS,
+    CAUTION, DEAR_NOMINEE_GROWTH, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT,
+    SHORT_LISTS_PER_ROUND, STANDARD_ERRORS,
 };
 use crate::tuning::scan::GROWTH;
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
@@ -323,6 +324,10 @@ impl<'a, P: Peers> Execution<'a, P> {
             0 => first,
             1 if matching.is_some() => first.saturating_mul(GROWTH),
             scans if scans <= 1 + usize::from(matching.is_some()) => first.saturating_mul(NOMINEE_GROWTH),
+            scans if self.pass.lists.iter().any(|list| matches!(list.place, Place::Everywhere(_))) => {
+                let further = scans - 1 - usize::from(matching.is_some());
+                first.saturating_mul(NOMINEE_GROWTH).saturating_mul(DEAR_NOMINEE_GROWTH.saturating_pow(further as u32))
+            }
             _ => usize::MAX,
         }
     }

@@ -2,9 +2,8 @@
 
 use super::dictionary::{self, Bounds};
 use crate::step::{Expansion, Reply};
-use epochal_model::{Seq, Term, Wildcard};
+use epochal_model::{Term, Wildcard};
 use epochal_store::{MAX_MERGED_POSTINGS, Part, Postings, Snapshot, TermSet};
-use std::ops::Range;
 use std::sync::LazyLock;
 
 const OFFSET_BYTES: usize = size_of::<u32>();
@@ -17,14 +16,14 @@ pub type Lists<'a> = Vec<(Part<'a>, Postings<'a>, &'a Term)>;
 /// Lists that between them have the group's postings of a pattern's terms. `None` if to find them would take more than so
 /// many looks at a term.
 pub fn lists<'a>(snapshot: &'a Snapshot, pattern: &Expansion, mut looks: usize) -> Option<Lists<'a>> {
-    lists_within(snapshot, pattern, &(0..Seq::MAX), &mut looks)
+    lists_in(snapshot, pattern, snapshot.parts().filter(|part| !part.seqs().is_empty()), &mut looks)
 }
 
-/// The same, in the parts that have any of some seqs. It counts the looks down.
-pub fn lists_within<'a>(
+/// The same, in some of the parts. It counts the looks down.
+pub fn lists_in<'a>(
     snapshot: &'a Snapshot,
     pattern: &Expansion,
-    seqs: &Range<Seq>,
+    parts: impl Iterator<Item = Part<'a>>,
     looks: &mut usize,
 ) -> Option<Lists<'a>> {
     let Bounds { prefix, start, letters } = Bounds::of(pattern);
@@ -38,7 +37,7 @@ pub fn lists_within<'a>(
         has: &|word| fits.as_ref().is_none_or(|fits| str::from_utf8(word).is_ok_and(fits)),
     };
     let mut lists = Vec::new();
-    for part in snapshot.parts().filter(|part| part.seqs().start < seqs.end && seqs.start < part.seqs().end) {
+    for part in parts {
         let of_part = snapshot.lists_of(part, &set, looks)?;
         lists.extend(of_part.map(|(postings, term)| (part, postings, term.unwrap_or(&SEVERAL_TERMS))));
     }

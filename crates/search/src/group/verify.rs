@@ -6,9 +6,10 @@ use super::positions::phrases_of;
 use super::{Peers, probe};
 use crate::condition::Truth;
 use crate::order::Threshold;
-use crate::packing::PackedSeqs;
+use crate::packing::{PackedFrequencies, PackedSeqs};
+use crate::place::Place;
 use crate::step::{List, Pass, Probe, ProbedList, Reply, Request, Step, unexpected};
-use epochal_model::{Error, ErrorKind, GroupId, Seq};
+use epochal_model::{Error, ErrorKind, GroupId, Grouping, Seq};
 use epochal_store::{Frequency, Snapshot};
 use futures::future::{try_join, try_join_all};
 use smallvec::SmallVec;
@@ -175,8 +176,9 @@ impl<'a, P: Peers> Execution<'a, P> {
                 }
             }
             if group != self.group {
-                self.results.cost.candidates_moved += parcel.seqs as u64;
-                self.results.cost.steps += 1;
+                let steps = site.every_group(group).map_or(1, |all| all.count - 1);
+                self.results.cost.candidates_moved += u64::from(steps) * parcel.seqs as u64;
+                self.results.cost.steps += u32::from(steps);
             }
         }
         self.results.cost.rounds += u32::from(parcels.iter().any(|&(group, _)| group != self.group));
@@ -252,7 +254,39 @@ impl Parcel {
 }
 
 impl<P: Peers> Site<'_, P> {
+    /// The groups that are meant, if it is [`Place::EVERY_GROUP`].
+    fn every_group(&self, group: GroupId) -> Option<Grouping> {
+        let mut places = self.pass.lists.iter().map(|list| &list.place).take_while(|_| group == Place::EVERY_GROUP);
+        places.find_map(|place| if let Place::Everywhere(all) = place { Some(*all) } else { None })
+    }
+
     async fn send(&self, group: GroupId, probes: Vec<Probe>) -> Result<Reply, Error> {
+        match self.every_group(group) {
+            // Boxed, lest every pass's future be larger.
+            Some(all) => Box::pin(self.send_to_all(all, probes)).await,
+            None => self.send_to_one(group, probes).await,
+        }
+    }
+
+    /// A candidate is in a list if any group says so.
+    async fn send_to_all(&self, all: Grouping, probes: Vec<Probe>) -> Result<Reply, Error> {
+        let lens = Vec::from_iter(probes.iter().flat_map(|it| std::iter::repeat_n(it.seqs.len(), it.lists.len())));
+        let replies = try_join_all(Vec::from_iter(all.ids().map(|it| self.send_to_one(it, probes.clone())))).await?;
+        let (mut united, mut own) = (Vec::from_iter(lens.iter().map(|&len| vec![0; len])), Vec::new());
+        for (group, reply) in all.ids().zip(replies) {
+            let Reply::Probed { frequencies, .. } = reply else { return Err(unexpected(group)) };
+            (frequencies.len() == lens.len()).then_some(()).ok_or_else(|| unexpected(group))?;
+            for (united, frequencies) in united.iter_mut().zip(frequencies) {
+                own.clear();
+                frequencies.unpack(united.len(), &mut own)?;
+                united.iter_mut().zip(&own).for_each(|(united, own)| *united |= own);
+            }
+        }
+        let frequencies = united.iter().map(|it| PackedFrequencies::new(it)).collect();
+        Ok(Reply::Probed { frequencies, statistics: Vec::new() })
+    }
+
+    async fn send_to_one(&self, group: GroupId, probes: Vec<Probe>) -> Result<Reply, Error> {
         if group == self.group {
             return probe::answer(self.snapshot, group, &probes);
         }

@@ -74,8 +74,34 @@ fn keystrokes_are_exact_under_pins_splits_and_reissues() {
             }
         });
     }
-    use Shortcut::{GatheredRanges, NewestOfARange, RangesAlone, Surveyed, TwoPhases, UnscoredReads};
-    for shortcut in [GatheredRanges, NewestOfARange, RangesAlone, Surveyed, TwoPhases, UnscoredReads] {
+    use Shortcut::*;
+    let of_ranges_alone = [NewestOfARange, RangesAlone, SiftedRanges];
+    for shortcut in
+        [GatheredRanges, Surveyed, PatternAsOneList, TwoPhases, UnscoredReads].into_iter().chain(of_ranges_alone)
+    {
         assert!(taken.get(&shortcut) > Some(&50), "{shortcut:?} among {taken:?}");
     }
+}
+
+#[test]
+fn the_page_of_a_prefix_lies_behind_the_documents_that_have_been_reissued() {
+    let mut skipped = 0;
+    for seed in super::seeds(8) {
+        World::run(seed, async |world| {
+            let mut random = Random::new(seed, 400).with_a_second_text();
+            let mut cluster = cluster_of(&world, random.schema.clone(), &mut random, &[20_000]).await;
+            cluster.write(Vec::from_iter((0..400).map(|id| (id.to_string(), Some(random.document())))), false).await;
+            // As when a term moves, the newest go first.
+            for ids in Vec::from_iter((0..random.pick(&[300, 400])).rev().map(|id| id.to_string())).chunks(50) {
+                cluster.reissue(ids.to_vec()).await;
+                for _ in 0..12 {
+                    let sort = [SortBy::Score, SortBy::SeqNo].map(|by| SortKey::new(by, true)).into();
+                    let (epoch, search) = (random.pick(&cluster.readable_epochs()), random.keystroke());
+                    let (_, traffic) = cluster.check(random.limits(), epoch, &Search { sort, ..search }).await;
+                    skipped += usize::from(traffic.shortcuts.contains(&Shortcut::ReissuesSkipped));
+                }
+            }
+        });
+    }
+    assert!(skipped > 20, "{skipped}");
 }

@@ -6,6 +6,7 @@ mod counting;
 mod covering;
 mod exactness;
 mod facets;
+mod fields;
 mod filter_cache;
 mod geo;
 mod keystrokes;

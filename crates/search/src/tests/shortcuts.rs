@@ -28,7 +28,11 @@ type Feature = (&'static str, fn(&Search) -> bool, &'static [Shortcut]);
 
 const FEATURES: &[Feature] = &[
     ("anything", |_| true, &[]),
-    ("a min_score", |it| is_rescored(it, |scored| scored.min_score.is_some()), &[Tally]),
+    (
+        "a min_score",
+        |it| is_rescored(it, |scored| scored.min_score.is_some()),
+        &[Tally, FieldsApart, FieldsCountedApart],
+    ),
     ("functions", |it| is_rescored(it, |scored| !scored.functions.is_empty()), &[]),
     (
         "a script's score",
@@ -63,8 +67,13 @@ const FEATURES: &[Feature] = &[
 ];
 
 /// These are for searches that have no other features than some.
-const NARROW: &[(Shortcut, &[&str])] =
-    &[(RangesAlone, &["anything", "a pattern", "from"]), (NewestOfARange, &["anything", "a pattern", "from"])];
+/// Those that have none are for shapes that only [keystrokes](super::keystrokes) and [trees](super::trees) draw.
+const NARROW: &[(Shortcut, &[&str])] = &[
+    (RangesAlone, &["anything", "a pattern", "from"]),
+    (NewestOfARange, &["anything", "a pattern", "from"]),
+    (SiftedRanges, &[]),
+    (ReissuesSkipped, &[]),
+];
 
 /// Only the searches of documents with [offers](super::offers) have these.
 const FURTHER_FEATURES: &[Feature] = &[

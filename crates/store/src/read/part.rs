@@ -4,7 +4,7 @@ use super::members::each_row_in_members;
 use super::{Keywords, Numbers, Postings};
 use crate::memtable::{Contents, Extent, Memtable};
 use epochal_model::{ColumnId, Epoch, Seq};
-use epochal_segment::column::ColumnKey;
+use epochal_segment::column::{Bounds, ColumnKey};
 use epochal_segment::deletes::RowSet;
 use epochal_segment::rank::ones;
 use epochal_segment::{Key, RowId, mask};
@@ -138,6 +138,14 @@ impl<'a> Part<'a> {
     /// A column of numbers, unless no row here has any in it.
     pub fn numbers(&self, column: ColumnId) -> Option<Numbers<'a>> {
         Numbers::new(self.kind, ColumnKey::Numbers(column))
+    }
+
+    /// The seqs of each of its segments, or else its own, with their bounds in a column of numbers if they have any.
+    pub fn bounds_by_segment(self, column: ColumnId) -> impl Iterator<Item = (Range<Seq>, Option<Bounds>)> + use<'a> {
+        let members = if let Kind::Segments(members) = self.kind { Some(members.all()) } else { None };
+        let parts =
+            members.into_iter().flatten().map(move |it| self.member(it)).chain(members.is_none().then_some(self));
+        parts.map(move |part| (part.seqs(), part.numbers(column).map(|numbers| numbers.bounds())))
     }
 
     /// A column of keywords, unless no row here has any in it.

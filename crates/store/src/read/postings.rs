@@ -414,11 +414,16 @@ impl<'a> Postings<'a> {
 
     /// Reports the places of the seqs that are in a union.
     fn find_among(&self, offsets: &[u32], seqs: &[Seq], mut report: impl FnMut(usize)) {
-        let mut at = 0;
-        for (place, wanted) in seqs.iter().map(|seq| (seq - self.base) as u32).enumerate() {
+        // Each side skips to the other's next, so the steps go by the shorter.
+        let (mut at, mut place) = (0, 0);
+        while place < seqs.len() {
+            let wanted = (seqs[place] - self.base) as u32;
             at = gallop(at, self.len, |at| offsets[at] < wanted);
-            if offsets.get(at) == Some(&wanted) {
+            let Some(next) = offsets[..self.len].get(at).map(|&offset| self.base + Seq::from(offset)) else { return };
+            place = gallop(place, seqs.len(), |place| seqs[place] < next);
+            while seqs.get(place) == Some(&next) {
                 report(place);
+                place += 1;
             }
         }
     }

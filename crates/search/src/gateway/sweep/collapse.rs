@@ -40,7 +40,8 @@ pub fn lists_of_words(index: &Index, query: &Compiled) -> Option<Vec<bool>> {
         clause.probed_lists(&mut lists);
         lists
     };
-    let (positive, others): (Vec<_>, Vec<_>) = query.condition.clauses().iter().partition(|clause| is_positive(clause));
+    let (positive, others): (Vec<_>, Vec<_>) =
+        query.condition.clauses().iter().partition(|clause| clause.only_asks_for_lists());
     for lists in positive.into_iter().map(named) {
         if lists.iter().any(is_of_text) || lists.iter().filter(|id| are_scored[id.0 as usize]).count() > 1 {
             lists.iter().all(|&id| query.list(id).field.is_some()).then_some(())?;
@@ -48,15 +49,6 @@ pub fn lists_of_words(index: &Index, query: &Compiled) -> Option<Vec<bool>> {
         }
     }
     others.into_iter().flat_map(named).all(|id| !are_words[id.0 as usize]).then_some(are_words)
-}
-
-/// Whether it only asks for lists.
-fn is_positive(condition: &Condition) -> bool {
-    match condition {
-        Condition::In(_) => true,
-        Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().all(is_positive),
-        _ => false,
-    }
 }
 
 /// The query's score must have its weights. `None` if the lists are too many, or a document could match without a word.
