@@ -44,6 +44,7 @@ impl<G: Groups> Searcher<'_, G> {
         if let Some(nearest) = self.nearest_by_word_lists(fuzzy).await? {
             return Ok(nearest);
         }
+        let _turn = self.walking.lock().await;
         let length = fuzzy.word.chars().count();
         let mut speller = Speller::new(fuzzy);
         let mut likeness_of = |word: &str| {

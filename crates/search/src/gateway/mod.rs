@@ -233,11 +233,14 @@ struct Searcher<'a, G> {
     index: &'a Index,
     learnt: parking_lot::Mutex<word_lists::Learnt>,
     known_weights: KnownWeights,
+    /// Held while the dictionaries are walked for a typo. All of a search's walks at once would have a node refuse the last.
+    walking: futures::lock::Mutex<()>,
 }
 
 impl<'a, G: Groups> Searcher<'a, G> {
     fn new(groups: &'a G, estimates: &'a Estimates, index: &'a Index) -> Self {
-        Searcher { groups, estimates, index, learnt: Default::default(), known_weights: KnownWeights::default() }
+        let (learnt, known_weights, walking) = Default::default();
+        Searcher { groups, estimates, index, learnt, known_weights, walking }
     }
 
     /// Answers a search that needs no rewriting, among some versions.
