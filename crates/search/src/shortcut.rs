@@ -44,6 +44,8 @@ shortcuts! {
     ListedAmong,
     /// The page and the counts are found by a search each. Both read one epoch, so this is always right.
     PageApart,
+    /// Facets of all documents are counted in the lists of their filters. Each must have a filter that needs one of those keywords.
+    FacetsInTheirFilters,
     /// A list is taken to be empty. It must have been measured at the search's epoch.
     EmptyList,
     /// The total is above its limit. A list that was measured at the search's epoch must be longer, and all of it must match.

@@ -7,6 +7,7 @@ mod compile;
 mod estimates;
 mod execute;
 mod expand;
+mod facets;
 mod fields_apart;
 mod fuzzy;
 mod gathered;
@@ -146,6 +147,11 @@ pub async fn search(
         return Box::pin(searcher.search_with_levels(search)).await;
     }
     if is_plain {
+        if !search.aggregations.is_empty()
+            && let Some(found) = searcher.count_in_filters(search).await?
+        {
+            return Ok(found);
+        }
         return searcher.run(search, 0..Seq::MAX).await;
     }
     two_phase::search(&searcher, search).await

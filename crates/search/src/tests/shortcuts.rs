@@ -73,6 +73,7 @@ const NARROW: &[(Shortcut, &[&str])] = &[
     (NewestOfARange, &["anything", "a pattern", "from"]),
     (SiftedRanges, &[]),
     (ReissuesSkipped, &[]),
+    (FacetsInTheirFilters, &[]),
 ];
 
 /// Only the searches of documents with [offers](super::offers) have these.

@@ -1,8 +1,9 @@
 //! Each bucket of a tree has what the naive evaluator finds when the search is narrowed to that bucket.
 
 use super::cluster::Cluster;
-use super::exactness::{cluster, edit};
+use super::exactness::{cluster, edit, shuffle_terms, terms};
 use super::random::Random;
+use crate::shortcut::Shortcut;
 use crate::{Limits, is_decided_by_rows};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
@@ -101,5 +102,67 @@ fn a_tree_is_exact_unless_it_is_abandoned_for_its_size() {
                 }
             }
         });
+    }
+}
+
+/// Some keywords are chosen, and each facet is counted under some of the choices.
+fn facets_under_choices(random: &mut Random) -> Vec<Aggregation> {
+    let is_facet = |field: &epochal_model::Field| field.kind == FieldKind::Keyword && field.doc_values;
+    let choice = |_| match (random.field(is_facet), random.rng.usize(..8)) {
+        (_, 0) => Query::NumberRange(random.field(|it| it.kind == FieldKind::Long && it.doc_values), 0, i64::MAX),
+        (field, 1 | 2) => Query::Terms(field, Vec::from_iter((0..random.rng.usize(..3)).map(|_| random.word()))),
+        (field, _) => Query::Term(field, random.word()),
+    };
+    let choices = Vec::from_iter((0..3).map(choice));
+    let facet = |_| {
+        let filter = |_| {
+            let mut clauses = Bool::default();
+            for _ in 0..random.rng.usize(1..3) {
+                let kinds = [&mut clauses.must_not, &mut clauses.should, &mut clauses.must, &mut clauses.filter];
+                kinds
+                    .into_iter()
+                    .nth(random.pick(&[0, 1, 2, 2, 2, 2, 3, 3, 3, 3]))
+                    .unwrap()
+                    .push(random.pick(&choices));
+            }
+            Query::Bool(clauses)
+        };
+        let mut filters = Vec::from_iter((0..2).map(filter));
+        filters.truncate(random.pick(&[1, 1, 1, 2]));
+        Aggregation::Tree(Branch { fork: Fork::Filters(filters), inner: vec![random.aggregation()] }.into())
+    };
+    (0..3).map(facet).collect()
+}
+
+#[test]
+fn facets_under_each_others_choices_are_exact_under_pins_and_splits() {
+    let mut taken = std::collections::BTreeMap::<Shortcut, usize>::new();
+    for seed in super::seeds(24) {
+        World::run(seed, async |world| {
+            let mut random = Random::new(seed, 300);
+            let (mut cluster, mut named) = (cluster(&world, &mut random).await, Vec::new());
+            for _ in 0..6 {
+                shuffle_terms(&mut cluster, &mut random, &named).await;
+                edit(&mut cluster, &mut random, 300).await;
+                for _ in 0..6 {
+                    let (epoch, mut search) = (random.pick(&cluster.readable_epochs()), random.search());
+                    search.aggregations.clear();
+                    let range =
+                        Query::NumberRange(random.field(|it| it.kind == FieldKind::Long && it.doc_values), 0, 99);
+                    search.query = random.pick(&[Query::All, Query::All, range, search.query.clone()]);
+                    let mut wanted = cluster.expected(epoch, &search);
+                    search.aggregations = facets_under_choices(&mut random);
+                    let of_tree = |tree| expected((&cluster, epoch), &search, &search.query, tree);
+                    wanted.aggregations = search.aggregations.iter().map(of_tree).collect();
+                    let limits = Limits { round_candidates: Limits::NORMAL.round_candidates, ..random.limits() };
+                    let traffic = cluster.check_against(&wanted, limits, epoch, &search).await;
+                    named.extend(terms(&traffic).map(|it| it.1.clone()).filter(|it| it.field_and_value().is_some()));
+                    traffic.shortcuts.iter().for_each(|&it| *taken.entry(it).or_default() += 1);
+                }
+            }
+        });
+    }
+    for shortcut in [Shortcut::FacetsInTheirFilters, Shortcut::FacetsByCodes, Shortcut::SomeFacetsByRows] {
+        assert!(taken.get(&shortcut) > Some(&20), "{shortcut:?} among {taken:?}");
     }
 }

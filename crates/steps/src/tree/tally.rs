@@ -2,14 +2,15 @@
 
 use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
-use epochal_model::{Aggregated, Aggregation, Arithmetic, Branch, Subtree, Value};
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Branch, BucketOrder, Subtree, TermsAggregation, Value};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
-/// The cells of the first so many parents and keywords are found without hashing.
+/// The cells of the first so many parents and keywords are found without hashing, and so are those of all keywords under the first.
 const FEW_PARENTS: u32 = 32;
 const FEW_KEYWORDS: i64 = 2048;
 /// Likewise the first key of so many parents.
@@ -72,7 +73,8 @@ struct Index {
     /// Some short keywords that were met lately, each as a number that is not 0, with its key.
     recent: Vec<(u64, u32)>,
     others: HashMap<(u32, i64), u32>,
-    keywords: HashTable<u32>,
+    /// Each key with its hash, so that the table grows without a look at any keyword.
+    keywords: HashTable<(u32, u32)>,
     hasher: RandomState,
 }
 
@@ -115,20 +117,24 @@ impl Table {
 
     fn look_up(&mut self, keyword: &[u8]) -> u32 {
         let (Index { keywords: keys, hasher, .. }, keywords) = (&mut self.index, &mut self.keywords);
-        let hash = hasher.hash_one(keyword);
-        keys.find(hash, |&key| keywords.get(key.into()) == Some(keyword)).copied().unwrap_or_else(|| {
+        let hash = hasher.hash_one(keyword) as u32;
+        // The table goes by the lowest bits and the highest.
+        let widened = |hash: u32| u64::from(hash) << u32::BITS | u64::from(hash);
+        let is_it = |&(key, own): &(u32, u32)| own == hash && keywords.get(key.into()) == Some(keyword);
+        let entry = keys.entry(widened(hash), is_it, |&(_, hash)| widened(hash)).or_insert_with(|| {
             keywords.bytes.extend_from_slice(keyword);
             keywords.ends.push(keywords.bytes.len());
-            let hash_of = |&key: &u32| hasher.hash_one(keywords.get(key.into()).unwrap_or_default());
-            *keys.insert_unique(hash, keywords.ends.len() as u32 - 1, hash_of).get()
-        })
+            (keywords.ends.len() as u32 - 1, hash)
+        });
+        entry.get().0
     }
 
     /// Adds to the count of a cell, and gives its place.
     #[inline(always)]
     pub fn add(&mut self, parent: u32, key: i64, count: u64) -> u32 {
         let next = self.cells.len() as u32;
-        let place = if key == 0 && parent < MANY_PARENTS || parent < FEW_PARENTS && (0..FEW_KEYWORDS).contains(&key) {
+        let few_keys = if parent == 0 { FEW_KEYWORDS.max(self.keywords() as i64) } else { FEW_KEYWORDS };
+        let place = if key == 0 && parent < MANY_PARENTS || parent < FEW_PARENTS && (0..few_keys).contains(&key) {
             let slot = match parent < FEW_PARENTS {
                 true => grown(grown(&mut self.index.few, parent as usize), key as usize),
                 false => grown(&mut self.index.firsts, parent as usize),
@@ -268,11 +274,24 @@ impl Results<'_> {
         }
         let cells = places.iter().map(|&place| table.cells[place as usize]);
         let mut counts = Vec::from_iter(cells.map(|cell| (cell.key, cell.count)));
+        // Only those that could be shown are worth spelling and sorting.
+        let mut others = 0;
+        if let Aggregation::Terms(TermsAggregation { size, order: BucketOrder::CountDescending, .. }) = *aggregation
+            && size < counts.len()
+        {
+            let least = counts.select_nth_unstable_by_key(size, |&(_, count)| Reverse(count)).1.1;
+            others = counts.iter().map(|it| it.1).filter(|&count| count < least).fold(0, u64::saturating_add);
+            counts.retain(|&(_, count)| count >= least);
+        }
         counts.sort_unstable();
         let spell = |key: i64, out: &mut Vec<u8>| out.extend(table.keywords.get(key).unwrap_or_default());
-        match table.keywords.ends.is_empty() {
+        let mut result = match table.keywords.ends.is_empty() {
             true => Buckets::of_numbers(counts).result(aggregation),
             false => Buckets::of_keywords(counts, spell).result(aggregation),
+        };
+        if let Aggregated::Terms(terms) = &mut result {
+            terms.others = terms.others.saturating_add(others);
         }
+        result
     }
 }

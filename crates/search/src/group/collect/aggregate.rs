@@ -1,7 +1,7 @@
 //! Counting the values of a column over matches.
 
 use super::Collector;
-use super::in_place::Facet;
+use super::in_place::{Facet, without_zeros};
 use super::meter::{Memory, Meter};
 use crate::arithmetic::{Summary, each_key, has_value_in, key_of};
 use crate::buckets::Buckets;
@@ -89,7 +89,7 @@ impl<'a> Aggregator<'a> {
             _ if self.meter.is_refused() => {}
             Facet::Matches => self.add_foregone(counts[0].into()),
             Facet::Keywords(keywords) => {
-                self.add_by_code(part, keywords, (0..).zip(counts.iter().map(|&it| it.into())))
+                self.add_by_code(part, keywords, without_zeros(counts).map(|(code, count)| (code, count.into())))
             }
             Facet::Ranges(..) => {
                 self.in_ranges.resize(counts.len(), 0);
@@ -238,7 +238,8 @@ impl<'a> Aggregator<'a> {
 
     fn leave_part(&mut self) {
         let Some(Ordinals { part, keywords, counts, mut codes }) = self.current.take() else { return };
-        self.add_by_code(part, keywords, (0..).zip(counts.into_iter().map(u64::from)).chain(run_lengths(&mut codes)));
+        let counts = without_zeros(&counts).map(|(code, count)| (code, count.into()));
+        self.add_by_code(part, keywords, counts.chain(run_lengths(&mut codes)));
     }
 
     fn add_by_code(&mut self, part: Part<'a>, keywords: Keywords<'a>, counts: impl Iterator<Item = (u32, u64)>) {

@@ -30,17 +30,29 @@ pub enum Facet<'a> {
 pub struct Branch<'a> {
     /// Among the pass's aggregations.
     pub aggregation: usize,
-    /// For a tree, one of its root's conditions, after its place among those.
-    pub filter: Option<(u32, Prefilter<'a>)>,
+    /// For a tree, the place of one of its root's conditions, and the clauses of that.
+    pub filter: Option<(u32, Clauses)>,
     pub facets: Vec<Facet<'a>>,
 }
 
+/// A bit for each of some clauses among the [`Filters`].
+pub type Clauses = u64;
+
+/// The clauses of all aggregations' filters. Facets that are counted under each other's choices have few between them, so each
+/// is tested once for a window.
+#[derive(Default)]
+pub struct Filters<'a> {
+    clauses: Vec<(&'a Condition, Prefilter<'a>)>,
+    /// For each, the matches of the window at hand that pass it, once they have been wanted.
+    passing: Vec<Option<Masks>>,
+}
+
 /// Some aggregations that a list's codes cannot count, and that are given the same of its matches as candidates.
-pub struct ByRows<'a> {
+pub struct ByRows {
     /// Among the pass's, ascending.
     pub aggregations: Vec<usize>,
     /// Set if they are all trees under one filter, which the codes decide.
-    pub filter: Option<(&'a Condition, Prefilter<'a>)>,
+    pub filter: Option<Clauses>,
     /// Those that they read, if they are several.
     pub columns: Vec<ColumnId>,
 }
@@ -49,8 +61,9 @@ pub struct ByRows<'a> {
 pub struct ListCounts<'a> {
     pub source: usize,
     pub part: Part<'a>,
+    pub filters: Filters<'a>,
     pub branches: Vec<Branch<'a>>,
-    pub by_rows: Vec<ByRows<'a>>,
+    pub by_rows: Vec<ByRows>,
     pub matches: u32,
     /// Those of each facet in turn.
     pub counts: Vec<u32>,
@@ -78,8 +91,8 @@ impl<'a> Facet<'a> {
     }
 }
 
-impl<'a> ByRows<'a> {
-    pub const NONE: ByRows<'a> = ByRows { aggregations: Vec::new(), filter: None, columns: Vec::new() };
+impl ByRows {
+    pub const NONE: ByRows = ByRows { aggregations: Vec::new(), filter: None, columns: Vec::new() };
 
     /// Takes all of the pass's aggregations. A tree that has yet to be filtered reads its columns for fewer matches.
     pub fn choose_columns(&mut self, counted: &[Counted]) {
@@ -96,6 +109,34 @@ impl<'a> ByRows<'a> {
     }
 }
 
+impl<'a> Filters<'a> {
+    /// `None` unless the list's codes decide the filter.
+    pub fn add(&mut self, filter: &'a Condition, sieve: &Sieve<'a>) -> Option<Clauses> {
+        filter.clauses().iter().try_fold(0, |all, clause| {
+            let place = self.clauses.iter().position(|(known, _)| *known == clause).or_else(|| {
+                (self.clauses.len() < Clauses::BITS as usize).then_some(())?;
+                self.clauses.push((clause, Prefilter::of_columns(clause, sieve)?));
+                Some(self.clauses.len() - 1)
+            })?;
+            Some(all | 1 << place)
+        })
+    }
+
+    /// Those of the window's matches that pass some clauses.
+    pub fn passing(&mut self, list: &DriverList<'a>, matches: &Masks, clauses: Clauses) -> Masks {
+        let mut left = matches.clone();
+        for (place, (_, clause)) in self.clauses.iter().enumerate().filter(|(place, _)| clauses >> place & 1 == 1) {
+            left = left & &*self.passing[place].get_or_insert_with(|| clause.passing(list, matches.clone()));
+        }
+        left
+    }
+
+    fn begin_window(&mut self) {
+        self.passing.clear();
+        self.passing.resize(self.clauses.len(), None);
+    }
+}
+
 impl Branch<'_> {
     pub fn width(&self) -> usize {
         self.facets.iter().map(Facet::width).sum()
@@ -105,9 +146,10 @@ impl Branch<'_> {
 impl<'a> ListCounts<'a> {
     pub fn add(&mut self, list: &DriverList<'a>, matches: &Masks) {
         self.matches += matches.len() as u32;
+        self.filters.begin_window();
         let (sieve, mut rest) = (&list.sieve, &mut self.counts[..]);
         for Branch { filter, facets, .. } in &self.branches {
-            let passing = filter.as_ref().map(|(_, filter)| filter.passing(list, matches.clone()));
+            let passing = filter.map(|(_, clauses)| self.filters.passing(list, matches, clauses));
             let matches = passing.as_ref().unwrap_or(matches);
             for facet in facets {
                 let counts = rest.split_off_mut(..facet.width()).expect("each facet has its counts");
@@ -119,6 +161,20 @@ impl<'a> ListCounts<'a> {
             }
         }
     }
+}
+
+/// The counts that are not zero, each after its place. Most of a wide facet's are.
+pub fn without_zeros(counts: &[u32]) -> impl Iterator<Item = (u32, u32)> {
+    const AT_ONCE: usize = 32;
+    let chunks = (0u32..).step_by(AT_ONCE).zip(counts.chunks(AT_ONCE));
+    chunks.flat_map(|(first, chunk)| {
+        let mut places = (0..).zip(chunk).fold(0u32, |bits, (place, &count)| bits | u32::from(count > 0) << place);
+        std::iter::from_fn(move || {
+            let place = Some(places.trailing_zeros()).filter(|_| places != 0)?;
+            places &= places - 1;
+            Some((first + place, chunk[place as usize]))
+        })
+    })
 }
 
 /// The encoded numbers within some bounds whose values are from one up to another, which is not included.

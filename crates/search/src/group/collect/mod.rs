@@ -13,7 +13,6 @@ pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
 use super::candidates::{Candidates, places_where};
-use super::prefilter::Prefilter;
 use super::window::DriverList;
 use super::{columns, evaluate};
 use crate::condition::{Condition, Truth};
@@ -22,7 +21,7 @@ use crate::step::{Pass, PassResults};
 use crate::tuning::scan::MAX_CANDIDATES;
 use aggregate::Aggregator;
 use epochal_store::{Masks, Snapshot, Tally};
-use in_place::{Branch, ByRows, ListCounts};
+use in_place::{Branch, ByRows, Filters, ListCounts};
 use meter::Meter;
 use total::TotalCount;
 use tree::TreeCounter;
@@ -32,6 +31,8 @@ const MAX_SHARED_FILTERS: usize = 4;
 
 /// An aggregation is counted in place if there is a match for so many of the counts that this takes.
 const COUNTS_PER_MATCH: usize = 64;
+/// Few matches pass a filter, so one that has a filter and more counts than this needs a match for each.
+const FEW_FILTERED_COUNTS: usize = 4 << 10;
 /// And only with so many counts, and so many walks through each window.
 const MAX_COUNTS: usize = 512 << 10;
 const MAX_BRANCHES: usize = 64;
@@ -52,7 +53,7 @@ pub struct Counters<'a> {
     trees: Vec<Option<TreeCounter<'a>>>,
     pass: &'a Pass,
     /// All of them, for the matches that come as candidates.
-    all: ByRows<'a>,
+    all: ByRows,
     /// What those have yet to be told of the list that was last counted in place.
     in_place: Option<ListCounts<'a>>,
     snapshot: &'a Snapshot,
@@ -103,7 +104,7 @@ impl<'a> Counters<'a> {
         }
     }
 
-    fn aggregate(&mut self, ByRows { aggregations, filter, columns }: &ByRows<'a>, matches: &mut Candidates<'a>) {
+    fn aggregate(&mut self, ByRows { aggregations, filter, columns }: &ByRows, matches: &mut Candidates<'a>) {
         columns::read_ahead(matches, columns);
         // Facets that are counted under each other's choices have few filters between them, and few matches pass those.
         let mut filtered: Vec<(&Condition, Candidates<'a>)> = Vec::new();
@@ -134,7 +135,7 @@ impl<'a> Counters<'a> {
         if self.in_place.as_ref().is_none_or(|it| it.source != list.source) {
             // Its other windows are taken to have as many.
             let in_all = len.saturating_mul(list.sieve.postings.blocks()) / matches.span().len().max(1);
-            self.enter(list, COUNTS_PER_MATCH.saturating_mul(in_all))?;
+            self.enter(list, COUNTS_PER_MATCH.saturating_mul(in_all), FEW_FILTERED_COUNTS.max(in_all))?;
         }
         self.total.add(len as u64);
         let counts = self.in_place.as_mut()?;
@@ -148,8 +149,9 @@ impl<'a> Counters<'a> {
     /// Gives the aggregations that have no codes some more of those matches, and tells how many. `None` once they have all.
     pub fn collect_by_rows(&mut self, list: &DriverList<'a>, left: &mut LeftToRows) -> Option<usize> {
         while left.rest.is_empty() {
-            left.rest = match &self.in_place.as_ref()?.by_rows.get(left.shares)?.filter {
-                Some((_, filter)) => filter.passing(list, left.matches.clone()),
+            let counts = self.in_place.as_mut()?;
+            left.rest = match counts.by_rows.get(left.shares)?.filter {
+                Some(clauses) => counts.filters.passing(list, left.matches, clauses),
                 None => left.matches.clone(),
             };
             left.shares += 1;
@@ -171,7 +173,7 @@ impl<'a> Counters<'a> {
     /// Counts a whole list by its tally, less the matches that have died since.
     pub fn count_by_tally(&mut self, list: &DriverList<'a>, tally: &Tally, died: &Masks) -> Option<()> {
         let own = self
-            .enter(list, tally.counts.len())
+            .enter(list, tally.counts.len(), usize::MAX)
             .filter(|own| own.counts.len() == tally.counts.len() && own.by_rows.is_empty())?;
         own.add(list, died);
         let less = |then: u32, died: u32| then.checked_sub(died).expect("those who have died were counted");
@@ -182,26 +184,31 @@ impl<'a> Counters<'a> {
         Some(())
     }
 
-    /// Begins to count a list in place, with the aggregations that fit into so many counts.
-    fn enter(&mut self, DriverList { source, sieve, .. }: &DriverList<'a>, most: usize) -> Option<&mut ListCounts<'a>> {
+    /// Begins to count a list in place, with the aggregations that fit into so many counts, and so many for each that has a filter.
+    fn enter(
+        &mut self,
+        DriverList { source, sieve, .. }: &DriverList<'a>,
+        most: usize,
+        most_if_filtered: usize,
+    ) -> Option<&mut ListCounts<'a>> {
         (!self.total.needs_seqs()).then_some(())?;
         let (mut branches, mut by_rows, mut len) = (Vec::new(), Vec::<ByRows>::new(), 0);
+        let mut filters = Filters::default();
         for (aggregation, (aggregator, tree)) in self.aggregators.iter().zip(&self.trees).enumerate() {
             let own = match tree {
-                Some(tree) => tree.branches(aggregation, sieve),
+                Some(tree) => tree.branches(aggregation, sieve, &mut filters),
                 None => aggregator.facet(sieve).map(|it| vec![Branch { aggregation, filter: None, facets: vec![it] }]),
             };
             let width = own.iter().flatten().map(Branch::width).sum::<usize>();
             let fits = |own: &Vec<_>| len + width <= most.min(MAX_COUNTS) && branches.len() + own.len() <= MAX_BRANCHES;
-            if let Some(own) = own.filter(fits) {
+            let filter = tree.as_ref().and_then(TreeCounter::filter);
+            if let Some(own) = own.filter(|own| fits(own) && (filter.is_none() || width <= most_if_filtered)) {
                 branches.extend(own);
                 len += width;
                 continue;
             }
-            let filter = tree.as_ref().and_then(TreeCounter::filter).filter(|_| by_rows.len() < MAX_BRANCHES);
-            let filter = filter.and_then(|condition| Some((condition, Prefilter::of_columns(condition, sieve)?)));
-            let condition = |filter: &Option<(&'a Condition, _)>| filter.as_ref().map(|it| it.0);
-            match by_rows.iter_mut().find(|share| condition(&share.filter) == condition(&filter)) {
+            let filter = filter.filter(|_| by_rows.len() < MAX_BRANCHES).and_then(|it| filters.add(it, sieve));
+            match by_rows.iter_mut().find(|share| share.filter == filter) {
                 Some(share) => share.aggregations.push(aggregation),
                 None => by_rows.push(ByRows { aggregations: vec![aggregation], filter, columns: Vec::new() }),
             }
@@ -214,6 +221,7 @@ impl<'a> Counters<'a> {
         Some(self.in_place.insert(ListCounts {
             source: *source,
             part: sieve.part,
+            filters,
             branches,
             by_rows,
             matches: 0,

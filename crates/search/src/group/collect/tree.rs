@@ -3,12 +3,11 @@
 //! A batch goes down the tree as *items*: each a document or a nested object, with the cell of the parent that it is in. A
 //! node reads its column once for the whole batch, and makes an item for its children of each key of each item.
 
-use super::in_place::{Branch, Facet};
+use super::in_place::{Branch, Facet, Filters, without_zeros};
 use super::meter::{Memory, Meter};
 use crate::arithmetic::{each_key, key_of};
 use crate::condition::{Condition, Truth};
 use crate::group::candidates::{Candidates, Values};
-use crate::group::prefilter::Prefilter;
 use crate::group::{columns, evaluate};
 use crate::nested::{matches_prepared, values_of};
 use crate::step::Pass;
@@ -30,7 +29,7 @@ const ITEMS_AT_ONCE: usize = 4096;
 const MAX_VALUES: usize = 1 << 20;
 const MAX_RECORD_BYTES: usize = 4 << 20;
 const MAX_ITEMS: usize = 8 << 20;
-/// A part's keys are kept in an array for its first so many ordinals.
+/// A part's keys are kept in an array if it has no more ordinals than this.
 const FEW_ORDINALS: usize = 4096;
 /// Each takes a walk through a window, without a pause.
 const MAX_FACETS_IN_PLACE: usize = 32;
@@ -132,7 +131,12 @@ impl<'a> TreeCounter<'a> {
     }
 
     /// What it would count in a list, if that can be done in place: a few filters, each with some facets below it.
-    pub fn branches(&self, aggregation: usize, sieve: &Sieve<'a>) -> Option<Vec<Branch<'a>>> {
+    pub fn branches(
+        &self,
+        aggregation: usize,
+        sieve: &Sieve<'a>,
+        filters: &mut Filters<'a>,
+    ) -> Option<Vec<Branch<'a>>> {
         let (Node { rule: Rule::Conditions(conditions), .. }, leaves) = self.tree.nodes.split_first()? else {
             return None;
         };
@@ -145,7 +149,7 @@ impl<'a> TreeCounter<'a> {
             _ => None,
         };
         let branch = |(place, &condition): (u32, &usize)| {
-            let filter = Prefilter::of_columns(self.tree.conditions.get(condition)?, sieve)?;
+            let filter = filters.add(self.tree.conditions.get(condition)?, sieve)?;
             let facets = [Some(Facet::Matches)].into_iter().chain(leaves.iter().map(facet)).collect::<Option<_>>()?;
             Some(Branch { aggregation, filter: Some((place, filter)), facets })
         };
@@ -162,19 +166,23 @@ impl<'a> TreeCounter<'a> {
         let cell = root.add(0, key_of((*place).into()), matches.into());
         for (node, facet) in branch.facets.iter().enumerate().skip(1) {
             let counts = rest.split_off(..facet.width()).expect("each facet has its counts");
-            let (table, counts) = (&mut self.tally.tables[node], (0u32..).zip(counts).filter(|it| *it.1 > 0));
+            let (table, counts) = (&mut self.tally.tables[node], without_zeros(counts));
             let (&Facet::Keywords(keywords), Rule::Values(field, _)) = (facet, &self.tree.nodes[node].rule) else {
-                counts.for_each(|(place, &count)| _ = table.add(cell, key_of(place.into()), count.into()));
+                counts.for_each(|(place, count)| _ = table.add(cell, key_of(place.into()), count.into()));
                 continue;
             };
             // A keyword that has a global ordinal is spelled once for all parts.
             let global =
                 snapshot.global_ordinals(field.column()).and_then(|it| Some((it.keywords, it.map_from(part)?)));
-            let (shared, mut own) = (self.keys.entry((node, Seq::MAX)).or_default(), KeysOfOrdinals::default());
-            for (ordinal, count) in counts.filter_map(|(code, &count)| Some((code.checked_sub(1)?, count))) {
+            let (shared, mut own) = (self.keys.entry((node, Seq::MAX)).or_default(), Vec::new());
+            for (ordinal, count) in counts.filter_map(|(code, count)| Some((code.checked_sub(1)?, count))) {
                 let key = match global.as_ref().and_then(|(all, map)| Some((*all, map.get(ordinal)?))) {
                     Some((all, number)) => shared.get(all, number.into(), |it| table.key_of(it).into()),
-                    None => own.get(keywords, ordinal.into(), |it| table.key_of(it).into()),
+                    None => {
+                        own.clear();
+                        keywords.keyword(ordinal, &mut own);
+                        table.key_of(&own).into()
+                    }
                 };
                 table.add(cell, key, count.into());
             }
@@ -377,8 +385,8 @@ fn append_values(object: NestedObject, field: FieldId, rule: &Rule, table: &mut 
 impl KeysOfOrdinals {
     #[inline]
     fn get(&mut self, keywords: Keywords, ordinal: i64, key_of: impl FnOnce(&[u8]) -> i64) -> i64 {
-        if self.few.is_empty() {
-            self.few.resize(keywords.distinct().min(FEW_ORDINALS), None);
+        if self.few.is_empty() && keywords.distinct() <= FEW_ORDINALS {
+            self.few.resize(keywords.distinct(), None);
         }
         let known = self.few.get_mut(ordinal as usize).unwrap_or_else(|| self.others.entry(ordinal).or_default());
         *known.get_or_insert_with(|| {
