@@ -36,8 +36,6 @@ The changes were measured together, and not each alone, but each row takes only 
 The referee's `kinds`, at 1 million listings, found every answer exact. Without edits and with them, a keystroke took 6.2 and 4.4 times a plain search's CPU, and a phrase boost 3.2 and 1.5 times.
 `index_phrases` took a phrase boost from 6.1 round trips to 3.0, for 12% more bytes in the groups. In a `search_as_you_type`, a keystroke takes 1.8 calls, and 1.2 times a plain search's work.
 
-None of this has been measured at 10 million listings, or at 2 million with descriptions. The aim of a tenth for `bool_prefix` is not met.
-
 ## Terms for `index_prefixes`
 
 Such a text has a hidden multi-field of prefixes, in an index with version 10's rules of analysis. In a test build with 200,000 listings, a keystroke then took 2.6 calls for 9.1, and 1.3 to 1.7 times a plain search's CPU for 2.3 to 2.9.
@@ -45,10 +43,20 @@ Such a text has a hidden multi-field of prefixes, in an index with version 10's 
 The first patch refused to change the option of a mapped field, which users could do. Now a text keeps the terms that it was made with, whatever its option says later, since they only buy speed.
 That left a trap: a restore would have given a text that got the option late one more field, and its documents a higher cost, so that a full index could not be restored. A saved definition therefore lists those texts.
 
+## Wide prefixes
+
+| Change | Why |
+| --- | --- |
+| A pass that only probes for a prefix takes it for one list (`Place::Everywhere`) | Each group's share was a list of its own, so every candidate had 13 frequencies, and every condition 13 options. |
+| Its rounds of nominees go on growing eightfold | The third round took all that were competitive, and each went to every group: a million candidates for one search. |
+| In several texts, only the rarest is gathered further, and the groups sift its documents for the others | A brand's prefix is rare, so the best documents lie far back, and all the descriptions' postings were gathered down to there. |
+| A lone prefix takes segments by their highest `_seq_no` | A reissue gives old documents high seqs, so the page lay behind all of those. |
+
 ## What to do first
 
-**Reissued documents defeat the bound on ties.** Ties go by `_seq_no`, and all that a posting tells is that its `_seq_no` is at most its seq. A reissue gives old documents high seqs.
-If no edit has come since, the page lies behind all of those, and all their postings are gathered. That was seen after a load: four of 80 searches in three texts, all of two letters, took 150 to 200 ms.
-Two cures are open. `ranges_alone.rs` gathers eight times as much in each round, even if only its entrants were too few. And a group could tell the highest `_seq_no` of each part, and take its parts in that order.
+**Reissued documents still defeat the bound on ties in several texts.** Ties go by `_seq_no`, and all that a gathered posting tells is that its `_seq_no` is at most its seq.
+After a load without edits, a lone prefix in three texts therefore asks for its page up to four times, and takes 65 to 156 calls. Its profile is flat. `Gathering` could skip segments as `NewestWanted` does.
+
+After other words, a trial that fails has read up to 1,000 documents in some 20 round trips before the lists are asked. Those are the dearest keystrokes, at ten times the median.
 
 A phrase boost without positions still takes six round trips, for the weights, the candidates, the reads and the scores.

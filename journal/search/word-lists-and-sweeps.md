@@ -46,12 +46,14 @@ Runs in which the machine was short of memory, or of cores for all but a few sea
 `crates/search/src/tests/typos.rs` compares sweeps with the naive evaluator and with version 9's passes, under edits, pins and splits. `testing/sim/tests/typos.rs` adds faults, regrouping and an upgrade.
 Of seven planted bugs, one was not caught at first: a group that has more than its share of the nearest words was never asked again, since hashing makes that so rare. A test now puts the words in one group.
 
+A lone client's first typos in three texts got a 429 after every start, until the word lists were made: all of a search's walks reached the node at once. They now take turns.
+
 Two bugs came from features that landed beside this one, and neither side's tests had the other: a `knn` whose filter had a typo was swept, and facets changed a contract that the sweep relied on.
 
 ## What is left
 
 - Nothing here has been measured at 10 million listings or at true size, nor over descriptions at 2 million, nor with `natural.toml`.
-- Over descriptions, the walk of the tries is a quarter of the CPU, and counting the words an eighth. A trie never changes, so the walks for popular words could be cached.
+- Over descriptions, the walk of the tries is a quarter of the CPU, and counting the words an eighth. A cache of the walks was weighed and left: typos repeat too seldom for it to spare over a sixteenth.
 - A join's cost grows with the shortest word's postings. Only postings that know the words of other fields would end that.
 - A title of over 32 words has no features, so the groups probe each other for it.
 - A typo beside a wide prefix, a `min_score` or a phrase with positions still takes a pass for each spelling. So does one beside a very rare filter, which the patch cures only for several fields. Until those are swept, and version 9 is gone, `gateway/rare.rs` stays.
