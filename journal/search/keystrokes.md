@@ -39,6 +39,7 @@ The referee's `kinds`, at 1 million listings, found every answer exact. Without 
 ## Terms for `index_prefixes`
 
 Such a text has a hidden multi-field of prefixes, in an index with version 10's rules of analysis. In a test build with 200,000 listings, a keystroke then took 2.6 calls for 9.1, and 1.3 to 1.7 times a plain search's CPU for 2.3 to 2.9.
+I expected that to hold at size. [At 10 million listings](../../results/kinds-of-search.md) it takes 2.7 times, since a prefix's list covers no words, and a keystroke still moves 4,000 candidates.
 
 The first patch refused to change the option of a mapped field, which users could do. Now a text keeps the terms that it was made with, whatever its option says later, since they only buy speed.
 That left a trap: a restore would have given a text that got the option late one more field, and its documents a higher cost, so that a full index could not be restored. A saved definition therefore lists those texts.

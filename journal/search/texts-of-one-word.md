@@ -29,6 +29,8 @@ One node with 13 groups and 1 million listings with descriptions. The answers we
 
 Two common words moved 40,000 candidates for 114,000, and took half the CPU. Three moved 75,000 for 115,000, and took as long as before.
 
+`differential` agreed with OpenSearch on 20,000 new searches (seed 6310), with these changes and those for [prefixes](keystrokes.md#wide-prefixes) and [facets](facets-one-by-one.md).
+
 On the way I found that with three texts, the title's pass ran beside the description's, which so had no threshold. The stage had been cut before the second text, and is now cut before the last.
 
 ## Where the work is at 400 million

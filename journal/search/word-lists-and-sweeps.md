@@ -1,7 +1,7 @@
 # Word lists and sweeps
 
 > **In short.** Each replica keeps a trie of a field's words in memory, and one step for each group runs all of a typo's spellings. At 3 million listings a typo takes about a third of the CPU that it did, and default options a fifth.
-> Typos over descriptions take a fifth, and nearly the tenth that was wanted once a rare filter may lead. Their cost still grows with the index.
+> Typos over descriptions take the tenth that was wanted, now that a rare filter may lead. Their cost still grows with the index.
 
 **The problem.** A typo cost forty plain searches at 400 million. Every group walked the dictionary of each of its twenty parts, and then each of up to 50 spellings was a pass that carried all the others, and probed for them.
 [How it works now](../../docs/internals/searching.md#typos).
@@ -52,7 +52,7 @@ Two bugs came from features that landed beside this one, and neither side's test
 
 ## What is left
 
-- Nothing here has been measured at 10 million listings or at true size, nor over descriptions at 2 million, nor with `natural.toml`.
+- Nothing here has been measured at true size, nor with `natural.toml`. [At 10 million listings](../../results/kinds-of-search.md) a typo misses its aim by half, and its profile is flat.
 - Over descriptions, the walk of the tries is a quarter of the CPU, and counting the words an eighth. A cache of the walks was weighed and left: typos repeat too seldom for it to spare over a sixteenth.
 - A join's cost grows with the shortest word's postings. Only postings that know the words of other fields would end that.
 - A title of over 32 words has no features, so the groups probe each other for it.
