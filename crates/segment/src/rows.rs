@@ -29,7 +29,7 @@ use super::rows_writer::RECORDS_AT_ONCE;
 use super::stream::Stream;
 use super::strings::Strings;
 use super::weights::Sampler;
-use super::{Allowance, SPAN, Style, ranks::Ranks};
+use super::{Allowance, Damage, SPAN, Style, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, width_of};
 use crate::column::{Bounds, ColumnKey};
@@ -63,7 +63,7 @@ pub struct Footer {
 pub struct Covering {
     /// Those whose exact values are in the covering lists.
     pub columns: Vec<ColumnKey>,
-    /// Where it is said what the numbers in their features stand for.
+    /// Where it is said what the numbers in their features stand for. From format 5 on, that is compressed by Zstandard.
     pub vocabulary: Range<usize>,
     /// A list of fewer postings has no bounds or extremes, unless its payload is long.
     pub min_bounded_postings: usize,
@@ -390,7 +390,11 @@ impl Rows {
 
     /// See [`Source::vocabulary_changes`](super::Source::vocabulary_changes).
     pub fn vocabulary_changes(&self) -> Vec<u8> {
-        self.file.read(self.vocabulary.clone(), <[u8]>::to_vec)
+        self.file.read(self.vocabulary.clone(), |stored| match self.format >= Format::V5 && !stored.is_empty() {
+            true => zstd::decode_all(stored)
+                .unwrap_or_else(|it| Damage::new(format!("a vocabulary is malformed: {it}")).raise()),
+            false => stored.to_vec(),
+        })
     }
 
     /// The most keywords that any column has.

@@ -114,6 +114,9 @@ pub fn write<S: Source>(
         }
     }
 
+    let is_compressed = out.format >= Format::V5 && !vocabulary_changes.is_empty();
+    let compressed = is_compressed.then(|| zstd::bulk::compress(vocabulary_changes, 1)).transpose()?;
+    let vocabulary_changes = compressed.as_deref().unwrap_or(vocabulary_changes);
     let covering = Covering {
         columns: covered::choose(columns.iter().filter(|_| style == Style::Full).map(|column| &column.layout)),
         min_bounded_postings: style.min_bounded_postings(dir),
