@@ -8,8 +8,7 @@
 use super::live_bitmap::{LiveBitmap, RUN};
 use super::{lines::Lines, ranks::Ranks};
 use crate::checked::Checked;
-use crate::codec::{gallop, prefetch};
-use crate::damage::{evened, unevened};
+use crate::codec::gallop;
 use crate::rank::{self, WORD_SPAN, ones};
 use crate::{RowId, mask};
 use epochal_model::{Epoch, Seq};
@@ -20,6 +19,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// A row is gone so many epochs after its deletion. Live docs are of no use to a snapshot that is further behind.
 const DOUBTFUL_EPOCHS: u64 = 64;
+/// Or up to so many later. Each time that some go, all that stay are gone through.
+const EPOCHS_AT_ONCE: u64 = 16;
 /// How many seqs ahead a kill starts its cache misses.
 const AHEAD: usize = 24;
 
@@ -44,22 +45,8 @@ struct Doubts {
     recent: VecDeque<Checked<Kills>>,
     /// The offsets whose deletes were taken over since the last kill. They are treated as that of the next.
     inherited: Vec<u32>,
-    /// How many each word has, under a bit of parity.
-    counts: Vec<u8>,
     /// The word that had the last of the inherited. They mostly ascend.
     last_word: usize,
-}
-
-impl Doubts {
-    /// Changes the count of an offset's word, and gives the new one.
-    #[inline]
-    fn count(&mut self, offset: u32, change: i64) -> u64 {
-        const PARITY_BIT: u32 = u8::BITS - 1;
-        let stored = &mut self.counts[(offset / WORD_SPAN) as usize];
-        let count = unevened((*stored).into(), PARITY_BIT, "a count of dead rows").wrapping_add_signed(change);
-        *stored = evened(count, PARITY_BIT) as u8;
-        count
-    }
 }
 
 impl LiveDocs {
@@ -68,13 +55,12 @@ impl LiveDocs {
         let last_word = ranks.len_in_words().checked_sub(1)?;
         let last_offset = last_word as u32 * WORD_SPAN + (ranks.word(file, last_word) as u32).ilog2();
         let live = LiveBitmap::new(ranks.words(file)?.map(|word| word as u32));
-        let doubts =
-            Doubts { recent: VecDeque::new(), inherited: Vec::new(), counts: vec![0; last_word + 1], last_word: 0 };
+        let doubts = Doubts { recent: VecDeque::new(), inherited: Vec::new(), last_word: 0 };
         Some(LiveDocs { base, last_offset, ranks, file: file.clone(), live, gone_by: 0.into(), doubts: doubts.into() })
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.live.heap_bytes() + self.doubts.lock().counts.len()
+        self.live.heap_bytes()
     }
 
     /// Replaces `out` with `make(row, is_alive)` for each seq, taking any that may be doubtful to be alive. Returns the places
@@ -138,14 +124,8 @@ impl LiveDocs {
     /// Takes note of an epoch's kills, and returns their rows. It shows the offsets of those that had been alive.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch, died: impl FnOnce(&[u32])) -> Vec<RowId> {
         let doubts = &mut *self.doubts.lock();
-        while doubts.recent.front().is_some_and(|oldest| oldest.unchecked().0.0 + DOUBTFUL_EPOCHS <= epoch.0) {
-            let oldest = doubts.recent.pop_front().expect("it has a front");
-            let (died, offsets) = oldest.get();
-            self.gone_by.fetch_max(died.0, Relaxed);
-            for offsets in offsets.chunks(AHEAD) {
-                offsets.iter().for_each(|&offset| prefetch(&doubts.counts, (offset / WORD_SPAN) as usize));
-                offsets.iter().for_each(|&offset| self.live.set_doubt(offset, doubts.count(offset, -1) > 0));
-            }
+        if doubts.recent.front().is_some_and(|it| it.unchecked().0.0 + DOUBTFUL_EPOCHS + EPOCHS_AT_ONCE <= epoch.0) {
+            self.end_doubts(doubts, epoch.0 - DOUBTFUL_EPOCHS);
         }
         let mut offsets = std::mem::take(&mut doubts.inherited);
         let mut rows = Vec::with_capacity(seqs.len());
@@ -155,13 +135,12 @@ impl LiveDocs {
             for &seq in seqs {
                 let offset = seq.wrapping_sub(self.base) as u32;
                 self.prefetch_rank(offset);
-                prefetch(&doubts.counts, (offset / WORD_SPAN) as usize);
                 self.live.prefetch(offset);
             }
             for &seq in seqs {
                 let offset = seq.wrapping_sub(self.base);
                 if let Some(row) = self.row(offset) {
-                    offsets.extend(self.mark_doubtful(offset as u32, doubts));
+                    offsets.extend(self.mark_doubtful(offset as u32));
                     rows.push(row);
                 }
             }
@@ -171,12 +150,28 @@ impl LiveDocs {
         rows
     }
 
+    /// Lets the rows go that had died by an epoch. A count for each word would spare it the others, but take a fifth of the live docs.
+    fn end_doubts(&self, Doubts { recent, inherited, .. }: &mut Doubts, died_by: u64) {
+        let ended = Vec::from_iter(recent.drain(..recent.partition_point(|it| it.unchecked().0.0 <= died_by)));
+        let word_of = |&offset: &u32| (offset / WORD_SPAN) as usize;
+        let mut doubted = vec![0_u64; word_of(&self.last_offset) / 64 + 1];
+        for word in recent.iter().flat_map(|it| &it.get().1).chain(&*inherited).map(word_of) {
+            doubted[word / 64] |= 1 << (word % 64);
+        }
+        // First, since a word's doubt ends with the first of its rows that is come to.
+        ended.iter().for_each(|it| _ = self.gone_by.fetch_max(it.get().0.0, Relaxed));
+        for (_, offsets) in ended.iter().map(Checked::get) {
+            let settled =
+                offsets.iter().filter(|offset| doubted[word_of(offset) / 64] >> (word_of(offset) % 64) & 1 == 0);
+            settled.for_each(|&offset| self.live.set_doubt(offset, false));
+        }
+    }
+
     /// Takes note of a row that died no later than the next kill.
     pub fn doubt(&self, row: RowId) {
         let doubts = &mut *self.doubts.lock();
         let offset = self.offset_of(row, &mut doubts.last_word).expect("the row is in the segment");
-        let doubtful = self.mark_doubtful(offset, doubts);
-        doubts.inherited.extend(doubtful);
+        doubts.inherited.extend(self.mark_doubtful(offset));
     }
 
     /// Takes note of some ascending rows that were dead at a checkpoint.
@@ -192,9 +187,8 @@ impl LiveDocs {
     }
 
     /// Gives the offset back, unless its row had died before. Only a first deletion counts.
-    fn mark_doubtful(&self, offset: u32, doubts: &mut Doubts) -> Option<u32> {
+    fn mark_doubtful(&self, offset: u32) -> Option<u32> {
         self.live.contains(offset).then(|| {
-            doubts.count(offset, 1);
             self.live.set_doubt(offset, true);
             self.live.remove(offset, 1);
             offset
@@ -236,6 +230,7 @@ fn live_docs_of(base: Seq, offsets: &[u32]) -> LiveDocs {
 
 #[test]
 fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
+    const LATER: u64 = DOUBTFUL_EPOCHS + EPOCHS_AT_ONCE;
     let live_docs = live_docs_of(1000, &[0, 5, 100]);
     let living = |epoch, exactly_dead: &[RowId]| {
         let seqs = [999, 1000, 1001, 1005, 1100, 5000];
@@ -250,11 +245,11 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
     assert_eq!(living(9, &[]), Some(vec![0, 1, 2]));
     assert_eq!(living(10, &[0, 1, 2]), Some(vec![0]), "only the doubtful are asked about");
 
-    live_docs.kill(&[1005], Epoch(10 + DOUBTFUL_EPOCHS), |died| assert!(died.is_empty()));
+    live_docs.kill(&[1005], Epoch(10 + LATER), |died| assert!(died.is_empty()));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
 
-    live_docs.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS), |_| ());
-    assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));
+    live_docs.kill(&[], Epoch(10 + 2 * LATER), |_| ());
+    assert_eq!((living(10, &[]), living(10 + LATER, &[])), (None, Some(vec![0])));
 }
 
 #[test]
@@ -277,8 +272,31 @@ fn a_flipped_bit_neither_kills_a_row_nor_gives_it_anothers_number() {
 }
 
 #[test]
-fn a_flipped_count_of_doubtful_rows_is_noticed_by_the_next_kill() {
-    let mut live_docs = live_docs_of(0, &[0]);
-    live_docs.doubts.get_mut().counts[0] ^= 1;
-    assert!(crate::Damage::catch(|| live_docs.kill(&[0], Epoch(2), |_| ())).is_err());
+fn a_flipped_offset_of_a_doubtful_row_is_noticed_before_any_doubt_ends() {
+    for flipped in 0..2 {
+        let mut live_docs = live_docs_of(0, &[0, 1, 32]);
+        [(0, 1), (1, 50)].into_iter().for_each(|(seq, epoch)| _ = live_docs.kill(&[seq], Epoch(epoch), |_| ()));
+        live_docs.doubts.get_mut().recent[flipped].tamper().1[0] ^= 32;
+        assert!(crate::Damage::catch(|| live_docs.kill(&[], Epoch(100), |_| ())).is_err());
+    }
+}
+
+#[test]
+fn every_epoch_that_is_served_finds_the_rows_that_died_after_it_doubtful() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let (live_docs, mut deaths) = (live_docs_of(0, &Vec::from_iter(0..3000)), vec![u64::MAX; 3000]);
+    let seqs = Vec::from_iter(0..3000);
+    for epoch in 100..600 {
+        let killed = rng.u64(..3000);
+        live_docs.kill(&[killed], Epoch(epoch), |_| ());
+        deaths[killed as usize] = deaths[killed as usize].min(epoch);
+        let (read, mut alive) = (epoch - DOUBTFUL_EPOCHS, Vec::new());
+        let doubtful = live_docs.look_up(&seqs, Epoch(read), |_, is_alive| is_alive, &mut alive).unwrap();
+        doubtful.iter().for_each(|&(place, _)| alive[place] = deaths[place] > read);
+        assert!(alive.into_iter().eq(deaths.iter().map(|&death| death > read)));
+        let recent = epoch - DOUBTFUL_EPOCHS - EPOCHS_AT_ONCE..u64::MAX;
+        assert!(
+            doubtful.iter().all(|(place, _)| deaths[place / 32 * 32..].iter().take(32).any(|it| recent.contains(it)))
+        );
+    }
 }
