@@ -106,6 +106,8 @@ pub struct Input<'a, S> {
     pub base: Seq,
     pub rows: u32,
     pub dropped: &'a RowSet,
+    /// Whether its [changes](Source::vocabulary_changes) are taken. Where it is cut into pieces, only the first takes them.
+    pub has_vocabulary: bool,
 }
 
 impl<S> Input<'_, S> {
@@ -131,7 +133,8 @@ pub fn build_rows<S: Source>(
     let usual_codebook = relative.and_then(|it| it.rows.codebook());
     let format = inputs.iter().map(|input| input.format).max().unwrap_or_default();
     let style = if format >= Format::V4 { style } else { Style::Full };
-    let vocabulary_changes = vocabulary::fold(inputs.iter().map(|input| input.source.vocabulary_changes()));
+    let vocabulary_changes =
+        vocabulary::fold(inputs.iter().filter(|it| it.has_vocabulary).map(|it| it.source.vocabulary_changes()));
     let out = Output::create(dir, &Segment::file_name(id), format, breaks)?;
     rows_writer::write(dir, out, inputs, usual_codebook, style, &vocabulary_changes)?;
     Segment::open(dir, id, soundness())

@@ -31,6 +31,19 @@ impl RowSet {
         RowSet { words: words.collect(), len: rows.end - rows.start, parities: OnceLock::new() }
     }
 
+    /// Cuts the others among so many rows into up to so many equal pieces. Gives the rows that each leaves out. None is empty.
+    pub fn left_out_of_pieces(&self, rows: u32, pieces: usize) -> Vec<RowSet> {
+        let others = (rows - self.len) as usize;
+        let firsts = Vec::from_iter(self.others(0..rows).step_by(others.div_ceil(pieces).max(1)).chain([rows]));
+        let left_out = |ends: &[RowId]| {
+            let (within, all) = (RowSet::of_range(ends[0]..ends[1]), RowSet::of_range(0..rows));
+            let words =
+                Vec::from_iter((0..all.words.len()).map(|at| all.word(at) & (self.word(at) | !within.word(at))));
+            RowSet { len: words.iter().map(|word| word.count_ones()).sum(), words, parities: OnceLock::new() }
+        };
+        firsts.windows(2).map(left_out).inspect(RowSet::seal).collect()
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }

@@ -57,14 +57,17 @@ pub mod sweeping {
     /// A table is swept if it is so many times as large as a merge of whole segments may be.
     pub const MIN_WHOLE_MERGES_IF_SWEPT: f64 = 4.0;
     /// A store is as large as so many slabs, within these bounds. Each costs a commit, and a sweep keeps up to one of each source twice.
-    pub const SLABS: usize = 160;
+    pub const SLABS: usize = 256;
     pub const MIN_SLAB_BYTES: usize = 4 << 20;
     pub const MAX_SLAB_BYTES: f64 = 256e6;
     /// Segments are merged with their lists up to this share of the store.
     pub const SHARE_IF_WHOLE: f64 = 0.01;
     /// A store is as large as so many merges of rows alone. The fewer, the fewer segments a search reads rows from.
     pub const MERGES_OF_ROWS: usize = 66;
-    /// Either may always write so much.
+    /// A segment of over so many times that is cut into pieces when it is rewritten, and each of those goes through its ranks.
+    pub const MAX_UNCUT: f64 = 1.25;
+    pub const MAX_PIECES: usize = 16;
+    /// A merge of either kind may always write so much.
     pub const SMALL_JOB_BYTES: usize = 16 << 20;
     /// Runs may have so many more segments between them than they could be brought down to, and a quarter as many again.
     pub const SPARE_ROW_SEGMENTS: usize = 4;

@@ -139,7 +139,14 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
             let (mut sources, mut kept, mut base) = (Vec::new(), Vec::new(), 0);
             for (len, id) in lengths.into_iter().zip(1..) {
                 let source = &Versions(base..base + len);
-                let input = Input { source, format: Format::V4, base, rows: len as u32, dropped: &RowSet::default() };
+                let input = Input {
+                    source,
+                    format: Format::V4,
+                    base,
+                    rows: len as u32,
+                    dropped: &RowSet::default(),
+                    has_vocabulary: true,
+                };
                 let segment = build_rows(&host.dir(), id, &[input], None, Style::Full, &breaks).unwrap();
                 let terms = [(base, OneTerm { seqs: source.0.clone().collect(), is_passed: false })];
                 let run = build_own_run(&host.dir(), &segment, terms.into_iter(), &breaks).unwrap();
@@ -153,7 +160,14 @@ fn repeats_are_exact_and_unknown_postings_stay_so_through_flushes_and_merges() {
             }
             let inputs = sources.iter().map(|(source, dropped, _)| {
                 let rows = &source.rows;
-                Input { source, format: rows.format, base: rows.seqs().start, rows: rows.len(), dropped }
+                Input {
+                    source,
+                    format: rows.format,
+                    base: rows.seqs().start,
+                    rows: rows.len(),
+                    dropped,
+                    has_vocabulary: true,
+                }
             });
             let merged = build_rows(&host.dir(), 0, &Vec::from_iter(inputs), None, Style::Full, &breaks).unwrap();
             let terms = terms_of(sources.iter().map(|(.., run)| run));

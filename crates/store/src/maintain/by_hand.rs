@@ -167,6 +167,7 @@ impl ByHand {
                     all.copied_versions += u64::from(versions);
                     all.listed_versions += run.as_ref().map_or(0.0, |_| versions.into());
                 }
+                Output::Pieces(_) => all.copied_versions += u64::from(versions),
                 Output::Slab(_, slab, next) => {
                     let before = claim.sources[0].sweep().map_or(0, |sweep| sweep.bytes());
                     let share = slab.bytes() as f64 / (before + slab.bytes()) as f64;

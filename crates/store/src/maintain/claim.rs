@@ -29,7 +29,8 @@ pub(super) const ROOM_FOR_A_BYTE: f64 = 1.25;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Work {
     Whole,
-    Rows,
+    /// Into so many segments. If that is more than one, it has one source.
+    Rows(usize),
     /// The next of a sweep, of about so many bytes.
     Slab(usize),
 }
@@ -102,7 +103,9 @@ impl Claim {
                 }
                 Choice::Rows(run, within) => {
                     let places = first_of(run) + within.start..first_of(run) + within.end;
-                    (places, Work::Rows, most_written(&table[run].segments[within], &[]))
+                    let sources = &table[run].segments[within];
+                    let pieces = if let [only] = sources { sizes.pieces(only.live_bytes()) } else { 1 };
+                    (places, Work::Rows(pieces), most_written(sources, &[]))
                 }
             };
             bytes += expected_bytes as u64;
@@ -141,7 +144,7 @@ impl Claim {
     /// Those of the segments and the runs that it replaces. So a run's rows can be merged while it is swept.
     fn ids(&self) -> impl Iterator<Item = u64> {
         let segments = self.sources.iter().filter(|_| !matches!(self.work, Work::Slab(_))).map(|it| it.segment.id);
-        segments.chain(self.sources.iter().filter(|_| self.work != Work::Rows).map(|it| it.run().id()))
+        segments.chain(self.sources.iter().filter(|_| !matches!(self.work, Work::Rows(_))).map(|it| it.run().id()))
     }
 
     /// About the most that merging holds at once: one column's keywords, and the values of a run of its rows.
@@ -161,7 +164,7 @@ impl Claim {
         let store = &self.store;
         let rows: u64 = self.sources.iter().map(|it| it.segment.bytes()).sum();
         let is_large = match self.work {
-            Work::Rows => rows > store.dir.limit(MIN_LEAN_ROW_BYTES) as u64,
+            Work::Rows(_) => rows > store.dir.limit(MIN_LEAN_ROW_BYTES) as u64,
             _ => rows + by_run(&self.sources).map(|it| it[0].run().bytes()).sum::<u64>() > store.min_lean_bytes(),
         };
         let own_bytes = store.state.read().export.space().current_bytes;

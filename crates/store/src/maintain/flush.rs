@@ -52,7 +52,14 @@ impl Shared {
                     source.number_words(&vocabulary, memtable.base, &dropped, &breaks)?;
                 }
                 let (source, contents) = (&source, &source.contents);
-                let input = Input { source, format: generation.format, base: memtable.base, rows, dropped: &dropped };
+                let input = Input {
+                    source,
+                    format: generation.format,
+                    base: memtable.base,
+                    rows,
+                    dropped: &dropped,
+                    has_vocabulary: true,
+                };
                 let (segment, run) = self.write_files(|id| {
                     let segment = segment::build_rows(&self.dir, id, &[input], newest, Style::Full, &breaks)?;
                     let terms = [(memtable.base, source.terms())].into_iter();

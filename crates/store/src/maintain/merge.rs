@@ -17,6 +17,8 @@ use std::{cell::RefCell, io};
 pub(super) enum Output {
     /// With its own run, unless its lists stay where they were.
     Segment(Arc<Segment>, Option<Arc<SortedRun>>),
+    /// Those of one segment, each with the rows of that which it leaves out. There is at least one.
+    Pieces(Vec<(Arc<Segment>, RowSet)>),
     /// The next of a sweep, which is new if its sources had none. Unless that is its last, with the next term.
     Slab(Arc<Header>, Arc<Slab>, Option<Box<[u8]>>),
 }
@@ -48,21 +50,46 @@ impl Shared {
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &|| 0).asking_for_room(find_room);
         let output = match claim.work {
             Work::Slab(bytes) => self.write_slab(claim, bytes, &breaks)?,
-            _ => self.write_segment(claim, &breaks)?,
+            Work::Rows(pieces @ 2..) if runs::living(&claim.sources) > 0 => {
+                self.write_pieces(claim, pieces, &breaks)?
+            }
+            _ => {
+                let (segment, run) = self.write_segment(claim, None, &breaks)?;
+                Output::Segment(segment, run)
+            }
         };
         tracing::debug!(sources = claim.sources.len(), bytes = output.bytes(), "merged");
         emit(Event::Merge);
         Ok(output)
     }
 
-    fn write_segment(&self, claim: &Claim, breaks: &Breaks) -> io::Result<Output> {
+    fn write_pieces(&self, claim: &Claim, pieces: usize, breaks: &Breaks) -> io::Result<Output> {
+        let (Settled { segment, dead, .. }, mut written) = (&claim.sources[0], Vec::<(Arc<Segment>, _)>::new());
+        for left_out in dead.left_out_of_pieces(segment.rows.len(), pieces) {
+            let piece = self.write_segment(claim, Some((&left_out, written.is_empty())), breaks);
+            let remove =
+                |_: &_| written.iter().for_each(|(piece, _)| _ = self.dir.remove(&Segment::file_name(piece.id)));
+            let (piece, _) = piece.inspect_err(remove)?;
+            written.push((piece, left_out));
+        }
+        Ok(Output::Pieces(written))
+    }
+
+    /// For a `piece`, it is told the rows to leave out, and whether that is the first.
+    fn write_segment(
+        &self,
+        claim: &Claim,
+        piece: Option<(&RowSet, bool)>,
+        breaks: &Breaks,
+    ) -> io::Result<(Arc<Segment>, Option<Arc<SortedRun>>)> {
         let (sources, style, newest) = (&claim.sources, claim.style()?, self.state.read().format);
         let inputs = Vec::from_iter(sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,
             format: segment.rows.format.max(newest),
             base: segment.rows.seqs().start,
             rows: segment.rows.len(),
-            dropped: dead,
+            dropped: piece.map_or(dead, |(left_out, _)| left_out),
+            has_vocabulary: piece.is_none_or(|(_, is_first)| is_first),
         }));
         sources.iter().for_each(|source| source.segment.rows.will_need_columns());
         let largest = sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
@@ -76,7 +103,7 @@ impl Shared {
         if let Some(vocabulary) = sources.last().and_then(|newest| newest.segment.vocabulary.get()) {
             merged.vocabulary.get_or_init(|| vocabulary.clone());
         }
-        Ok(Output::Segment(merged.into(), run.map(Arc::new)))
+        Ok((merged.into(), run.map(Arc::new)))
     }
 
     fn write_slab(&self, claim: &Claim, bytes: usize, breaks: &Breaks) -> io::Result<Output> {
@@ -134,6 +161,20 @@ impl Shared {
                     run.iter().for_each(|run| runs::weigh(run, std::slice::from_ref(&settled)));
                     table.splice(start..start + claim.sources.len(), [settled]);
                 }
+                Output::Pieces(pieces) => {
+                    let (now, mut all) = (&table[start], Vec::new());
+                    for (piece, left_out) in pieces {
+                        let (mut handover, mut dead) = (Handover::new(left_out, 0), RowSet::default());
+                        handover.settled(&now.dead, &mut dead);
+                        handovers.push((handover, &claim.sources[0].segment, piece));
+                        let sweep = now.sweep().map(|sweep| Listing::new(sweep.clone(), piece));
+                        all.push(Settled {
+                            sweep,
+                            ..Settled::new(piece.clone(), now.run().clone(), dead.into(), epoch)
+                        });
+                    }
+                    table.splice(start..=start, all);
+                }
                 Output::Slab(header, slab, next) => {
                     let runs = by_run(&table[start..]).take(by_run(&claim.sources).count());
                     let end = start + runs.map(<[Settled]>::len).sum::<usize>();
@@ -181,6 +222,7 @@ impl Output {
     pub fn bytes(&self) -> u64 {
         match self {
             Output::Segment(segment, run) => segment.bytes() + run.as_ref().map_or(0, |run| run.bytes()),
+            Output::Pieces(pieces) => pieces.iter().map(|(piece, _)| piece.bytes()).sum(),
             Output::Slab(_, slab, _) => slab.bytes(),
         }
     }
@@ -191,6 +233,7 @@ impl Output {
             Output::Segment(segment, run) => {
                 segment::file_names(segment.id).into_iter().take(1 + usize::from(run.is_some())).collect()
             }
+            Output::Pieces(pieces) => pieces.iter().map(|(piece, _)| Segment::file_name(piece.id)).collect(),
             Output::Slab(header, slab, _) => {
                 let header = (header.id == slab.id).then(|| Header::file_name(header.id));
                 header.into_iter().chain([Slab::file_name(slab.id)]).collect()

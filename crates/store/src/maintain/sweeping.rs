@@ -8,8 +8,8 @@
 use super::policy::{Candidate, MAX_ROWS, Policy, best_of, most_written, sum, worth_joining, worth_rewriting};
 use crate::tuning::merging::{MAX_DEBT, MAX_JOINED, MIN_MAX_DEAD};
 use crate::tuning::sweeping::{
-    MAX_DEAD, MAX_SLAB_BYTES, MEMORY_KEPT_FREE, MERGES_OF_ROWS, MIN_SLAB_BYTES, MIN_WHOLE_MERGES_IF_SWEPT,
-    SHARE_IF_HURRIED, SHARE_IF_WHOLE, SLABS, SMALL_JOB_BYTES, SPARE_ROW_SEGMENTS,
+    MAX_DEAD, MAX_PIECES, MAX_SLAB_BYTES, MAX_UNCUT, MEMORY_KEPT_FREE, MERGES_OF_ROWS, MIN_SLAB_BYTES,
+    MIN_WHOLE_MERGES_IF_SWEPT, SHARE_IF_HURRIED, SHARE_IF_WHOLE, SLABS, SMALL_JOB_BYTES, SPARE_ROW_SEGMENTS,
 };
 use epochal_model::Seq;
 use epochal_segment::SPAN;
@@ -86,6 +86,16 @@ impl Sizes {
 
     pub fn swept_only_if(self, may_be_swept: bool) -> Sizes {
         Sizes { is_swept: self.is_swept && may_be_swept, ..self }
+    }
+
+    /// How many segments a merge of rows alone makes of so many bytes. Only a segment of an earlier version, or of a table that has
+    /// shrunk, is far larger than such a merge may be. It is cut up, or it would need its own size in room each time.
+    pub fn pieces(self, bytes: f64) -> usize {
+        if bytes > MAX_UNCUT * self.rows_bytes {
+            ((bytes / self.rows_bytes).ceil() as usize).min(MAX_PIECES)
+        } else {
+            1
+        }
     }
 
     /// The disk space that two jobs take before they free any, with the sources that are kept until a sweep ends.

@@ -236,3 +236,45 @@ fn a_small_table_is_merged_to_one_lean_segment_once_its_writes_have_stopped_and_
         assert!(prices.eq((0..6000).map(|seq| Some(fastrand::Rng::with_seed(seq).i64(0..1 << 30)))));
     });
 }
+
+/// Its rows go on dying while it is cut, since the disk is slow.
+#[test]
+fn a_segment_that_is_too_large_for_its_table_is_cut_into_pieces_and_every_epoch_keeps_its_rows() {
+    const ROWS: Seq = 40_000;
+    const ROUNDS: Seq = 120;
+    let check = |store: &Store, Epoch(epoch)| {
+        let snapshot = store.snapshot(INDEX, Epoch(epoch)).unwrap();
+        let prices = snapshot.rows(0..ROWS).into_iter().map(|row| row?.number(PRICE));
+        let price = |seq| (seq % 200 + 1 >= epoch).then(|| fastrand::Rng::with_seed(seq).i64(0..1 << 30));
+        assert!(prices.eq((0..ROWS).map(price)), "at epoch {epoch}");
+    };
+    World::run(1, async move |world| {
+        world.shrink_limits(1000);
+        let machine = world.machine("a");
+        machine.set_disk_delay(Duration::from_millis(5));
+        let host = machine.boot();
+        let store = Store::open(&host, host.dir(), OPTIONS).await.unwrap();
+        let _task = maintain(&host, &store);
+        let largest = || {
+            let export = store.export();
+            export.files().iter().filter(|(name, _)| name.ends_with(".rows")).map(|(_, bytes)| bytes.len()).max()
+        };
+        apply(&store, 1, false, rows(0..ROWS, 0));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (at_first, mut earlier) = (largest().unwrap(), None);
+        for round in 0..ROUNDS {
+            let mut changes = rows(ROWS + round * 200..ROWS + (round + 1) * 200, 0);
+            (round..ROWS).step_by(200).for_each(|seq| changes.kill(seq));
+            apply(&store, 1, false, changes);
+            tokio::time::sleep(Duration::from_millis(60)).await;
+            earlier.replace(store.applied().0).filter(|&it| it >= store.checkpoint()).inspect(|&it| check(&store, it));
+            check(&store, store.applied().0);
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert!(largest().unwrap() < at_first / 3, "{:?} of {at_first}", largest());
+
+        machine.power_cut();
+        let host = machine.boot();
+        check(&Store::open(&host, host.dir(), OPTIONS).await.unwrap(), Epoch(ROUNDS + 1));
+    });
+}

@@ -5,7 +5,7 @@ use epochal_platform::{Host, is_damage, sim::World};
 use epochal_store::{ByHand, Options, Soundness, Store};
 use std::io::ErrorKind;
 
-/// A table of 8 KB is then swept, in up to twenty slabs.
+/// A table of 8 KB is then swept, in up to 32 slabs.
 const SHRINKAGE: usize = 8192;
 /// Every epoch is flushed by itself.
 const EAGER: Options = Options { memtable_bytes: 1, ..OPTIONS };
