@@ -39,6 +39,42 @@ These are bytes for each of its 42,994 products, in 4 groups and 4 partitions.
 
 A merge at rest waits a second for each 2 MB, and needs a tenth of the table to have changed. So a table that gets a few writes now and then is not rewritten for each.
 
+## What it costs a search
+
+Two nodes, of the builds before and after, were loaded with WANDS and asked by turns of 40 requests, on four cores of a crowded machine. The searches are WANDS's 480 queries, and phrases of two to four words from its descriptions.
+These are µs of each node's CPU, in three rounds. All totals, scores, sort values and facets agreed.
+
+| | Before | After |
+| --- | --- | --- |
+| Any word of the title | 1,235, 1,300, 1,398 | 1,155, 1,195, 1,293 |
+| The same, filtered and sorted | 993, 1,018, 875 | 981, 969, 905 |
+| All words in the description | 622, 607, 577 | 557, 566, 552 |
+| Any word in four fields | 4,498, 4,261, 4,392 | 4,222, 4,114, 4,201 |
+| All words in those, with nine facets | 1,400, 1,323, 1,192 | 1,226, 1,212, 1,158 |
+| The same with typos | 4,935, 4,370, 4,320 | 4,425, 4,395, 4,590 |
+| A phrase | 2,472, 2,328, 2,448 | 2,555, 2,545, 2,623 |
+| With a slop | 2,637, 2,682, 2,613 | 2,660, 2,761, 2,823 |
+
+So one segment makes up for what is left out, but **phrases take 1 to 9% more.** That may be the maps or the packing. The changes were not timed apart, nor on a large table, where positions are packed but nothing is merged at rest.
+
+## With 13 groups
+
+400,000 of `natural.toml`'s listings take 1,508 bytes in 13 groups, each of which is one full segment. These are the largest items.
+
+| | Bytes | |
+| --- | --: | --- |
+| Exact values | 269 | A lean run has none. |
+| Records | 259 | Each group has a row for nearly every listing, and each row all facets. |
+| Positions, and where they are | 170 | |
+| Features | 167 | Of titles 137 |
+| Codes and marks | 160 | Each facet adds a byte to some 20 postings. |
+| Postings | 124 | Of descriptions 78 |
+| Dictionaries and vocabularies | 125 | These shrink with size. |
+| Checksums | 94 | |
+| Maps | 85 | Of descriptions 68 |
+
+So the description itself now takes about 300 bytes. More than that goes to its facets, which are copied into 13 rows and some 20 postings. Fewer groups are what would save most of that.
+
 ## Not built
 
 | | Would save of WANDS | Why not |

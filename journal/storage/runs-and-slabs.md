@@ -1,7 +1,7 @@
 # Runs and slabs: merging a large table a range of terms at a time
 
 > **In short.** A large merge writes only lists, commits them a *slab* at a time, and leaves the rows where they are. It then needs next to no room, so that room can hold garbage, and one *run* can have the lists of nearly
-> the whole table. An edit is merged about 4 times and not 7 to 12. It has not yet run at the true size.
+> the whole table. An edit is merged about 4 times and not 7 to 12. [At the true size](#at-40-million-and-at-the-true-size) it still had major faults.
 
 **The problem.** At 400 million listings a group merges 11.7 versions for each edit. A large merge keeps its sources until it ends, so 12% of the memory must stay free, and only 3% is left for garbage. For the same reason no segment
 may be large, and a search pays about 10 µs for each of 20. Also, ranks and live docs take 5.4 bits for every seq, alive or not, so a group grows by 2 GB in twelve hours of the peak.
@@ -97,11 +97,24 @@ Three real nodes with 200,000 listings in one group went from release 0.9 to thi
 
 **A wrong guess:** that every sweep can wait for garbage. A source with one large file of lists stays whole until the sweep ends, so its lists were kept twice, and the group grew by a fifth. Such a sweep is now hurried.
 
+## At 40 million, and at the true size
+
+`search_cost --listings 40000000 --edits 40000000 --edit-rate 6000 --tight` ran once, on `c619ccb6`, and took 47 minutes of four crowded cores. In its second half an edit had 3.7 versions merged in lists and 2.9 in rows, and a term had 6.8 parts.
+All 400 answers that were checked were exact. But **the peak was 9.8% over the mean,** where the aim is 3%.
+
+The same at a tenth of the size, with the least sizes of jobs shrunk alike, showed each job. The peak was one merge of rows, of a segment that the load had left, and that was a fifteenth of the group. No segment was ever split, so it needed
+that room at every rewrite. The segments of version 9 would have done the same. The model had them too, but only sixteen equal ones. Such a segment is now cut into pieces the first time.
+The next largest share was the slabs that sweeps had partly passed, with up to 3.8%, so there are now 256 slabs to a store and not 160.
+
+At 400 million, where a machine's memory was 1.3 times its group, a pin of five minutes was closed without the burst of refused edits. But the 54 nodes had 5,000 major faults a second for 30 s, and then 300 to 1,900, and their merges took 16 cores
+for the nine minutes that were left. That build still [saved all dead rows at each commit](what-a-commit-costs.md).
+
 ## What is left
 
-1. **Run it at 40 million and at the true size,** and count major faults on a node whose memory is 1.3 times its group. Warming was deleted on the strength of the model.
-2. **Merging's CPU has hardly fallen,** from 40 to 38 µs an edit in those runs. So a version costs a sweep more than it cost a merge. Profile that first. Rows are still decoded and encoded, and not copied.
-3. Bounds are still written for every list, the thresholds for lists' features still count seqs, and sparse ranks still take a whole offset for each row.
+1. **Count major faults at the true size again.** The aim of under 10 a second for a node was missed after the pin, and nothing has been done for it but cheaper commits.
+2. **Ageing.** Live docs no longer have a count for each word, which is 3 of the 46 bytes that twelve hours add, by arithmetic. That leaves 7.9%, where the aim is 7%. Gaps between postings are about 16 of those bytes, ranks 12 and the live bitmap 11.
+   A list of the low bits of offsets, for segments with over 16 seqs to a row, would save 9. But those would lose their live bitmap, and aged searches already miss their aim. Keeping the bitmap beside it saves 4.
+3. Bounds are still written for every list, and the thresholds for lists' features still count seqs.
 
 ## The reserve of a small table
 
