@@ -33,7 +33,7 @@ def lay_out(layout: str) -> tuple[list[Machine], Machine]:
     cores = sorted(os.sched_getaffinity(0))
     if layout == "shared":
         roles = ["gateway,coordinator,documents,terms"] + 3 * ["gateway,documents,terms"]
-        servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 3) for n in range(12)]
+        servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 2) for n in range(12)]
         return servers, Machine(LOAD_MACHINE, "", "", cores, 0)
     if layout == "large":
         roles = 5 * ["documents"] + ["coordinator,terms"] + 12 * ["gateway,terms"]
@@ -67,6 +67,9 @@ class Cluster:
     def start(self, machine: Machine, command: list[str], log: str) -> Process:
         pinned = [*machine.enter, "taskset", "-c", ",".join(map(str, machine.cores)), *command]
         environment = os.environ | {"RIG": str(self.folder), "EPOCHAL_SHARED_DISK": str(self.folder)}
+        if not self.is_apart and len(machine.cores) >= 12 * machine.threads > 0:
+            first = (machine.number - 1) * len(machine.cores) // 12
+            environment.setdefault("EPOCHAL_WORKER_CORES", ",".join(map(str, machine.cores[first : first + machine.threads])))
         with open(self.folder / f"{log}.log", "ab") as output:
             self.started.append(subprocess.Popen(pinned, stdout=output, stderr=output, env=environment))
         return self.started[-1]

@@ -2,6 +2,8 @@
 
 > **In short.** It is the CPU, and its profile is flat. A seventh of the cores stay idle however many threads wait for one. Logs were being compressed for no reason, which is mended.
 > **The changes here save some 2.5%, so 25,000 a second is still missed, and so is 18,000.**
+>
+> **Since then.** [Workers are pinned](pinned-workers.md).
 
 **How it was measured.** The main job with 10 million listings on 32 quiet cores, in release with frame pointers and without whole-program optimization. Each figure is of one run of 12 s, within minutes of the load. No answers were compared with the oracle.
 

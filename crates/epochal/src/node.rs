@@ -29,6 +29,11 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The variable that names a folder, by which the nodes of one disk take turns at it.
 pub const SHARED_DISK: &str = "EPOCHAL_SHARED_DISK";
 
+/// The variable that lists a core for each worker. The launcher sets it for nodes that share a machine. A lone node gains 8% of its p99
+/// by it, but cannot know that no other program takes its cores, so set it only on a machine that does nothing else. See
+/// journal/request-path/pinned-workers.md.
+pub const WORKER_CORES: &str = "EPOCHAL_WORKER_CORES";
+
 pub fn run(settled: Settled) -> Result<()> {
     let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
     spare_a_small_node_huge_pages(budget);
@@ -47,6 +52,7 @@ pub fn run(settled: Settled) -> Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
 
     let threads = settled.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    pin_workers()?;
     let mut runtime = epochal_platform::runtime_within(budget);
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let pool = Arc::new(OnceLock::<Arc<Pool>>::new());
@@ -102,6 +108,15 @@ async fn start(
         tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients, stores, drain));
     }
     Ok(node)
+}
+
+fn pin_workers() -> Result<()> {
+    let list = std::env::var(WORKER_CORES).unwrap_or_default();
+    let cores = list.split_terminator(',').map(|core| core.trim().parse()).collect::<Result<_, _>>();
+    let cores =
+        cores.with_context(|| format!("{WORKER_CORES} takes numbers with commas between them, not `{list}`"))?;
+    epochal_platform::pin_workers_to(cores)
+        .map_err(|core| anyhow::anyhow!("{WORKER_CORES} has core {core}, which this process may not use"))
 }
 
 /// A gateway that listens on every interface goes by the host that it advertises to other nodes.

@@ -16,6 +16,7 @@ mod draining;
 mod escaping;
 mod fragments;
 mod keys;
+mod self_wakes;
 mod server;
 mod write_timeout;
 

@@ -9,6 +9,7 @@ use crate::dating::{Dated, Dates, Listener};
 use crate::draining::{Drain, Hold};
 use crate::fragments::{FragmentWatch, Verdicts};
 use crate::keys::{self, AddedKey};
+use crate::self_wakes::absorbing_self_wakes;
 use crate::{CLUSTER_HEADER, cluster_uuid};
 use epochal_api::filter_path::FilterPath;
 use epochal_api::reply::{Body, Reply, accepts_gzip, needs_bare_errors};
@@ -221,7 +222,7 @@ impl Server {
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         let ended = tokio::select! {
             biased;
-            ended = &mut connection => ended,
+            ended = absorbing_self_wakes(connection.as_mut()) => ended,
             () = hold.closed() => {
                 connection.as_mut().graceful_shutdown();
                 connection.await

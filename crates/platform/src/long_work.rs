@@ -76,6 +76,8 @@ impl Drop for Slot {
 /// simulation, where work takes no time, it is simply done.
 #[cold]
 pub fn off_the_workers<T>(work: impl FnOnce() -> T) -> T {
+    crate::rpc::send_now();
+    crate::real::leave_core_of_worker();
     if has_other_threads() { tokio::task::block_in_place(work) } else { work() }
 }
 

@@ -4,6 +4,7 @@
 
 mod change;
 mod command;
+mod cores;
 mod directory;
 mod plan;
 mod process;

@@ -113,12 +113,12 @@ impl Shape {
 /// The roles of the node at `place` in a zone of `size` nodes, which are dealt out to its `machines` in turn.
 fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
     if size <= MAX_MIXED_NODES && machines >= MIN_MACHINES_TO_PART {
-        // Documents are a quarter of the bytes. Every search and every edit waits for all of their machines, so those do
-        // nothing else. Every read asks the coordinator's members, so they are no gateways either.
+        // Documents are a quarter of the bytes. Every search and every edit waits for all of their machines, and for the coordinator's
+        // members. So those are kept apart from the steps and the gateways, which fill their machines.
         let documents = size.div_ceil(4);
         return match place {
+            0 => vec![Coordinator, Documents],
             _ if place < documents => vec![Documents],
-            _ if place == documents => vec![Coordinator, Terms],
             _ => vec![Gateway, Terms],
         };
     }
@@ -140,15 +140,15 @@ fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
     }]
 }
 
-/// A fair share of a machine's cores, rounded up. More threads would only take turns, and wake each other to do so.
+/// A fair share of a machine's cores, rounded down, so that each worker can have [its own](super::cores). More threads would only take turns, and wake each other to do so.
 /// Document nodes are few, and so need more than their share.
 fn threads(roles: &[Role], neighbours: usize, cores: usize) -> NonZeroUsize {
     let least = match roles {
-        [Documents] => 3,
+        [Documents] | [Coordinator, Documents] => 3,
         [Terms] | [Gateway] if neighbours > 2 * cores => 1,
         _ => 2,
     };
-    NonZeroUsize::new(cores.div_ceil(neighbours).max(least)).unwrap_or(NonZeroUsize::MIN)
+    NonZeroUsize::new((cores / neighbours).max(least)).unwrap_or(NonZeroUsize::MIN)
 }
 
 #[cfg(test)]
@@ -175,14 +175,14 @@ mod tests {
     fn small_clusters_mix_roles_and_large_ones_part_them() {
         let small = local(12, 9200, 32).unwrap();
         let large = local(1000, 9200, 32).unwrap();
-        assert_eq!((counts(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
+        assert_eq!((counts(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 2));
         assert_eq!((counts(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
     }
 
     #[test]
     fn many_machines_part_the_roles_sooner() {
         let in_a_zone = |machines| counts(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
-        assert_eq!([21, 24, 51].map(in_a_zone), [[7, 1, 7, 7], [5, 1, 2, 6], [11, 1, 5, 12]]);
+        assert_eq!([21, 24, 51].map(in_a_zone), [[7, 1, 7, 7], [6, 1, 2, 6], [12, 1, 5, 12]]);
     }
 
     #[test]

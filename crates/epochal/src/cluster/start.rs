@@ -138,6 +138,9 @@ impl Cluster {
         if self.nodes.len() >= Host::CROWD {
             command.env("MIMALLOC_ALLOW_THP", "0");
         }
+        if std::env::var_os(crate::node::WORKER_CORES).is_none() {
+            command.envs(self.cores_of(node).map(|cores| (crate::node::WORKER_CORES, cores)));
+        }
         if is_new && node.roles.contains(&Role::Coordinator) {
             command.arg("--found").arg(self.names().count().to_string());
             let Sets { partitions, groups, after_epoch } = self.dir.sets_to_found()?;
@@ -146,6 +149,20 @@ impl Cluster {
             command.args(after_epoch.map(|epoch| format!("--after-epoch={epoch}")));
         }
         process.spawn(command, File::options().create(true).append(true).open(self.dir.log(&node.name))?)
+    }
+
+    /// As a list, if each worker on this machine can have a core of its own.
+    fn cores_of(&self, node: &Entry) -> Option<String> {
+        let cores = epochal_platform::allowed_cores();
+        // Under a quota of time, the cores are shared with whatever else the host runs.
+        (std::thread::available_parallelism().ok()?.get() == cores.len() && self.nodes.len() <= cores.len())
+            .then_some(())?;
+        let workers = self.nodes.iter().map(|it| Some(Settings::read(&self.dir.config(&it.name)).ok()?.threads?.get()));
+        let place = self.nodes.iter().position(|it| it.name == node.name)?;
+        let path = self.dir.config(&self.nodes[0].name);
+        let turn = path.as_os_str().as_encoded_bytes().iter().map(|&byte| usize::from(byte)).sum();
+        let own = super::cores::of_node(place, &workers.collect::<Option<Vec<_>>>()?, &cores, turn)?;
+        Some(Vec::from_iter(own.iter().map(usize::to_string)).join(","))
     }
 
     pub(super) fn log_tail(&self, node: &Entry) -> String {

@@ -9,10 +9,10 @@
 use super::documents::MAX_DOCUMENTS_IN_A_FETCH;
 use crate::waves::Departure;
 use epochal_model::{Document, Epoch, IndexId, PartitionId, ReplicaSet, Seq, SourceFilter};
-use epochal_platform::Host;
+use epochal_platform::{Host, SideBySide};
 use epochal_routes::messages::{Fetch, Wanted};
 use epochal_routes::{Hedge, Routes};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -108,7 +108,7 @@ async fn run(fetches: Arc<JointFetches>, Subject { index, epoch, filter }: Subje
     };
 
     let shares = share_out(&pages);
-    let mut calls = FuturesUnordered::new();
+    let mut calls = SideBySide::default();
     for (&partition, share) in &shares {
         for addresses in share.chunks(MAX_DOCUMENTS_IN_A_FETCH) {
             let wanted = addresses.iter().map(|at| Wanted::Seq(pages[at.page].versions[at.hit].1)).collect();

@@ -38,7 +38,7 @@ use epochal_platform::Deadline;
 use epochal_routes::messages::Refusal;
 use epochal_routes::{Hedge, Phase, Timing};
 use futures::FutureExt;
-use futures::future::{join, try_join};
+use futures::future::join;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -389,9 +389,8 @@ impl Gateway {
         guess: Epoch,
         timeline: &Timeline,
     ) -> Option<T> {
-        let read = read.map(|value| Ok((value, Instant::now())));
-        let validation = self.0.watermarks.validate(arrival, guess).map(|is_right| is_right.then_some(()).ok_or(()));
-        let Ok(((value, ended), ())) = try_join(read, validation).await else {
+        let read = read.map(|value| (value, Instant::now()));
+        let Some((value, ended)) = self.0.watermarks.validate(arrival, guess, read).await else {
             timeline.discard();
             return None;
         };

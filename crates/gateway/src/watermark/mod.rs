@@ -9,6 +9,7 @@
 //! One such *round* serves all the reads that arrived before it began. They need not wait for it to [start](speculation).
 
 mod catalog;
+mod outliving;
 pub mod speculation;
 #[cfg(test)]
 mod tests;
@@ -18,18 +19,18 @@ use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Client, Leftover, ReadWatermark, Roster, Tenures, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
-use epochal_platform::{Host, rpc::Rpc};
+use epochal_platform::{Host, SideBySide, rpc::Rpc};
 use epochal_routes::Routes;
 use futures::future::{join, join_all};
-use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
+use outliving::Outliving;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Five seconds are promised. The rest allows for clocks whose rates differ, and for sending the answer.
@@ -74,6 +75,8 @@ pub(crate) struct Watermarks {
     pub waves: Arc<Waves>,
     wanted: Notify,
     latest: watch::Sender<Latest>,
+    /// Is told of those changes of `latest` that can show a guess to be wrong.
+    upsets: watch::Sender<()>,
     mean_round: Mutex<Duration>,
     /// Whether the last round had to leave this machine.
     crosses_network: AtomicBool,
@@ -149,6 +152,8 @@ impl View {
 struct Latest {
     round: u64,
     view: Option<View>,
+    /// The last round that found a lower epoch than the view's, and that epoch.
+    before: Option<(u64, Epoch)>,
     /// For speculative reads, if they pay. Unlike any other view, its epoch may not be confirmed yet.
     guess: Option<View>,
     /// For how many [`TICK`]s the next round has been going on. Many mean that the gateway is cut off.
@@ -182,6 +187,7 @@ impl Watermarks {
             waves: Waves::new(),
             wanted: Default::default(),
             latest: Default::default(),
+            upsets: Default::default(),
             mean_round: Mutex::default(),
             crosses_network: AtomicBool::new(false),
             right_guesses: AtomicU64::new(0),
@@ -282,17 +288,17 @@ impl Watermarks {
 
     async fn run_rounds(self: Arc<Self>) {
         let mut recent = VecDeque::<View>::new();
-        let mut rounds = FuturesOrdered::new();
-        let begin_round = |rounds: &mut FuturesOrdered<_>| {
+        let mut rounds = SideBySide::default();
+        let begin_round = |rounds: &mut SideBySide<_>| {
             let round = self.rounds_begun.fetch_add(1, SeqCst) + 1;
             let asked = self.host.now();
-            rounds.push_back(self.round().map(move |confirmed| (round, asked, confirmed)));
+            rounds.push(self.round().map(move |confirmed| (round, asked, confirmed)));
             asked
         };
         let mut last_asked = begin_round(&mut rounds);
         loop {
             // Speculative reads' rounds overlap. Otherwise a slow gateway's guesses would be three round trips old when checked.
-            let oldest_round = async {
+            let next_to_end = async {
                 loop {
                     let may_overlap = rounds.len() < MAX_ROUNDS_AT_ONCE && self.speculates();
                     tokio::select! {
@@ -314,13 +320,16 @@ impl Watermarks {
                         sleep(TICK).await;
                     }
                     self.latest.send_modify(|latest| latest.ticks += 1);
+                    self.upsets.send_replace(());
                 }
             };
             let (round, asked, Heard { epoch, announced, sealed, time, catalog }) = tokio::select! {
                 biased;
-                ended = oldest_round => ended,
+                ended = next_to_end => ended,
                 never = count_ticks => never,
             };
+            // It serves the reads of earlier rounds too, which may be waiting for a member that has stalled.
+            rounds.keep_newest((self.rounds_begun.load(SeqCst) - round) as usize);
             // An earlier round may have had its answers later. Only its own catalog is sure to cover its epoch.
             let (epoch, sealed, time, catalog) = match recent.back().filter(|last| last.epoch > epoch) {
                 Some(last) => (last.epoch, last.sealed, last.time.max(time), last.catalog.clone()),
@@ -342,7 +351,11 @@ impl Watermarks {
             // The catalog covers what has been sealed, and no more.
             let guessed = epoch.max(announced.min(sealed));
             let guess = self.speculates().then(|| View { epoch: guessed, ..view.clone() });
-            self.latest.send_replace(Latest { round, view: Some(view), guess, ticks: 0, held: None });
+            if guess.is_some() && guessed > epoch {
+                // Reads at that epoch will want to hear that it has been confirmed.
+                self.wanted.notify_one();
+            }
+            self.publish(round, view, guess);
             if rounds.is_empty() {
                 let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
             }
@@ -354,6 +367,19 @@ impl Watermarks {
                 self.await_gap(last_asked).await;
                 last_asked = begin_round(&mut rounds);
             }
+        }
+    }
+
+    fn publish(&self, round: u64, view: View, guess: Option<View>) {
+        let mut has_risen = false;
+        self.latest.send_modify(|latest| {
+            let lower = latest.view.as_ref().filter(|last| last.epoch < view.epoch);
+            has_risen = lower.is_some();
+            let before = lower.map(|last| (latest.round, last.epoch)).or(latest.before);
+            *latest = Latest { round, view: Some(view), before, guess, ticks: 0, held: None };
+        });
+        if has_risen {
+            self.upsets.send_replace(());
         }
     }
 
@@ -466,7 +492,7 @@ impl Watermarks {
         let shunned = self.shunned.lock().filter(|&(_, until)| self.host.now() < until).map(|(member, _)| member);
         silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
         let spare = silent.get(needed).copied();
-        let mut calls = FuturesUnordered::new();
+        let mut calls = SideBySide::default();
         let ask = |member, request| self.ask(member, request).map(move |reply| (member, reply));
         let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
@@ -535,7 +561,6 @@ impl Watermarks {
         request.may_withhold = Since(fetches && self.coordinator.roster().cluster_version >= ClusterVersion::V10);
         let call = self.rpc.call(&self.coordinator.members()[member], &request).map(|reply| reply.ok().flatten());
         let Some(known) = known else { return call.left_future() };
-        let (answer, answered) = oneshot::channel();
         let (heard, coordinator, is_fetching) =
             (self.heard.clone(), self.coordinator.clone(), self.is_fetching.clone());
         let (rpc, max_wait) = (self.rpc.clone(), self.routes.hedge_delay());
@@ -558,10 +583,9 @@ impl Watermarks {
                 }
             }
             is_fetching[member].store(false, SeqCst);
-            let _ = answer.send(reply);
+            reply
         };
-        self.host.spawn(fetch).detach();
-        answered.map(|reply| reply.ok().flatten()).right_future()
+        Outliving::new(&self.host, fetch).right_future()
     }
 
     fn request(&self, known: Epoch, wait_for: Epoch, asker: Asker) -> ReadWatermark {

@@ -9,10 +9,11 @@
 //! If the first fails, the read is dropped and starts again, no later than it would have started anyway. That is rare,
 //! since the members announce each epoch for longer than a guess is in use. Only that rarity depends on clocks.
 
-use super::{Arrival, MIN_TICKS_UNTIL_CUT_OFF, View, Watermarks};
+use super::{Arrival, Latest, MIN_TICKS_UNTIL_CUT_OFF, View, Watermarks};
 use epochal_coordinator::MAX_NOTICE;
 use epochal_model::{Epoch, Member};
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -39,6 +40,17 @@ pub struct Guesses {
     pub right: u64,
     /// They were run again.
     pub wrong: u64,
+}
+
+impl Latest {
+    /// Whether a round that began after a read arrived has found nothing above its guess. `None` while one yet may.
+    ///
+    /// It gives up early enough for the read to be answered as stale, if the gateway has been cut off.
+    pub(super) fn is_fresh(&self, Arrival(first): Arrival, guess: Epoch) -> Option<bool> {
+        let mut rounds = self.view.iter().map(|view| (self.round, view.epoch)).chain(self.before);
+        let is_fresh = rounds.any(|(round, epoch)| round >= first && epoch <= guess);
+        (self.round >= first || self.ticks >= MIN_TICKS_UNTIL_CUT_OFF).then_some(is_fresh)
+    }
 }
 
 impl Watermarks {
@@ -81,23 +93,38 @@ impl Watermarks {
         latest.guess.as_ref().filter(|guess| self.host.now() < guess.asked + MAX_GUESS_AGE).cloned()
     }
 
-    /// Whether a read may be answered from the epoch that it guessed.
-    pub async fn validate(&self, arrival: Arrival, guess: Epoch) -> bool {
-        let is_right = self.is_fresh(arrival, guess).await
-            && timeout(MAX_CONFIRMATION_WAIT, self.run_rounds_until(guess)).await.is_ok();
-        if is_right { &self.right_guesses } else { &self.wrong_guesses }.fetch_add(1, Relaxed);
-        is_right
+    /// Runs a read at a guess, and holds its value back until that has proved right. If it proves wrong, drops the read at once.
+    pub async fn validate<T>(&self, arrival: Arrival, guess: Epoch, read: impl Future<Output = T>) -> Option<T> {
+        let value = self.hold_back(arrival, guess, read).await;
+        if value.is_some() { &self.right_guesses } else { &self.wrong_guesses }.fetch_add(1, Relaxed);
+        value
     }
 
     pub fn guesses(&self) -> Guesses {
         Guesses { right: self.right_guesses.load(Relaxed), wrong: self.wrong_guesses.load(Relaxed) }
     }
 
-    /// It gives up early enough for the read to be answered as stale, if the gateway has been cut off.
-    async fn is_fresh(&self, Arrival(round): Arrival, guess: Epoch) -> bool {
-        let mut changes = self.latest.subscribe();
-        let latest = changes.wait_for(|latest| latest.round >= round || latest.ticks >= MIN_TICKS_UNTIL_CUT_OFF).await;
-        latest.is_ok_and(|latest| latest.round >= round && latest.view.as_ref().is_some_and(|view| view.epoch <= guess))
+    async fn hold_back<T>(&self, arrival: Arrival, guess: Epoch, read: impl Future<Output = T>) -> Option<T> {
+        let (mut read, mut is_fresh) = (pin!(read), None);
+        // A round that finds nothing new does not wake the reads that are under way.
+        let mut upsets = self.upsets.subscribe();
+        let value = loop {
+            is_fresh = is_fresh.or_else(|| self.latest.borrow().is_fresh(arrival, guess));
+            if is_fresh == Some(false) {
+                return None;
+            }
+            tokio::select! {
+                biased;
+                value = &mut read => break value,
+                _ = upsets.changed(), if is_fresh.is_none() => {}
+            }
+        };
+        if is_fresh.is_none() {
+            let mut changes = self.latest.subscribe();
+            let latest = changes.wait_for(|latest| latest.is_fresh(arrival, guess).is_some()).await.ok()?;
+            latest.is_fresh(arrival, guess).filter(|&is_fresh| is_fresh)?;
+        }
+        timeout(MAX_CONFIRMATION_WAIT, self.run_rounds_until(guess)).await.ok().map(|()| value)
     }
 
     async fn run_rounds_until(&self, epoch: Epoch) {

@@ -1,6 +1,8 @@
 use super::*;
 use epochal_model::{Grouping, GroupingLayout, Layout, Partitioning, PartitioningLayout};
 use epochal_platform::sim::World;
+use std::future::pending;
+use tokio::sync::oneshot;
 
 const OLD: Partitioning = Partitioning { first: 0, count: 1 };
 const NEW: Partitioning = Partitioning { first: 1, count: 1 };
@@ -109,4 +111,55 @@ fn a_round_that_overtakes_another_gives_no_epoch_with_an_older_catalog() {
             assert!(sealed >= epoch && catalog.version >= epoch.0, "epoch {epoch} has the catalog of {sealed}");
         }
     });
+}
+
+/// For 3 ms of every 50, the calls that reach the members get stuck. A round asks again only after 10 ms.
+#[test]
+fn a_later_round_serves_the_reads_of_one_that_is_stuck() {
+    const MILLISECOND: Duration = Duration::from_millis(1);
+    World::run(0, async |world| {
+        let (host, of_members) = (world.machine("gateway").boot(), world.machine("all").boot());
+        let process = host.clone();
+        let test = async move {
+            let (seeds, began) = (["all:1", "all:2", "all:3"].map(String::from), Instant::now());
+            let mut members = Vec::new();
+            for (seat, seed) in seeds.iter().enumerate() {
+                let member = Rpc::bind(&of_members, seed, seed).await.unwrap();
+                member.introduce_as(seed, Some(seat), seeds.len());
+                member.serve(move |_: ReadWatermark| {
+                    let is_stuck = began.elapsed().as_millis() % 50 < 3;
+                    sleep(MILLISECOND * if is_stuck { 15 } else { 1 }).map(|()| Some(answer(WATERMARK)))
+                });
+                members.push(member);
+            }
+            let rpc = Rpc::bind(&process, "gateway:1", "gateway:1").await.unwrap();
+            rpc.introduce_as("gateway", None, seeds.len());
+            let coordinator = Client::new(&rpc, &seeds);
+            coordinator.admit();
+            let routes = Routes::new(&process, &rpc, &coordinator, "a");
+            let watermarks = &Watermarks::start(&process, &rpc, &coordinator, &routes, None);
+            let read = |number: u32| async move {
+                sleep(number * MILLISECOND).await;
+                let (arrival, arrived) = (watermarks.arrive(), Instant::now());
+                watermarks.validate(arrival, WATERMARK, async {}).await.unwrap();
+                assert!(watermarks.validate(arrival, Epoch(WATERMARK.0 - 1), pending::<()>()).await.is_none());
+                arrived.elapsed()
+            };
+            join_all((0..4000).map(read)).await.split_off(1000)
+        };
+        let (sender, waits) = oneshot::channel();
+        host.spawn(async move { _ = sender.send(test.await) }).detach();
+        let long = waits.await.unwrap().into_iter().filter(|&wait| wait > 12 * MILLISECOND).count();
+        assert!(long < 60, "{long} of 3,000 reads waited for long");
+    });
+}
+
+#[test]
+fn a_guess_is_fresh_by_the_last_round_before_a_rise_if_that_began_after_its_read_arrived() {
+    let (catalog, learnt) = (Arc::default(), Instant::now());
+    let view = View { epoch: Epoch(6), time: LogTime::default(), catalog, sealed: Epoch(6), asked: TICK, learnt };
+    let latest = Latest { round: 12, view: Some(view), before: Some((10, Epoch(5))), ..Latest::default() };
+    let verdicts = [(10, 5), (11, 5), (10, 4), (12, 6), (13, 6)]
+        .map(|(arrival, guess)| latest.is_fresh(Arrival(arrival), Epoch(guess)));
+    assert_eq!(verdicts, [Some(true), Some(false), Some(false), Some(true), None]);
 }

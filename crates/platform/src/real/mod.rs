@@ -8,6 +8,7 @@ mod disk;
 mod maps;
 mod names;
 mod parallel;
+mod pinning;
 mod privacy;
 mod process;
 mod reaper;
@@ -18,6 +19,8 @@ mod writeback;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
 pub(crate) use maps::mapped_bytes;
+pub use pinning::{allowed_cores, pin_workers_to};
+pub(crate) use pinning::{leave_core_of_worker, take_core_of_worker};
 pub use privacy::{close_to_others, make_files_private};
 pub use process::uptime;
 pub(crate) use process::{RealProcess, tune};

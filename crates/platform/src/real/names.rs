@@ -72,6 +72,7 @@ impl Names {
         name.send_modify(|name| name.asked_at = Some(asked_at));
         let (look_up, host, answered) = (self.look_up.clone(), host.to_owned(), name.clone());
         let started = thread::Builder::new().name("lookup".into()).spawn(move || {
+            super::pinning::unpin();
             let answer = look_up(&host);
             answered.send_modify(|name| {
                 name.asked_at = None;

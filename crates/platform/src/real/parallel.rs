@@ -18,7 +18,11 @@ pub(super) struct Pool {
 impl Pool {
     /// The threads have the priority of the caller. `None` if the system has none to give.
     pub fn new(threads: usize) -> Option<Pool> {
-        let built = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "parallel".into()).build();
+        let built = ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .thread_name(|_| "parallel".into())
+            .start_handler(|_| super::pinning::unpin())
+            .build();
         let built = built.inspect_err(|error| tracing::warn!(%error, "no threads to apply large epochs in parallel"));
         Some(Pool { threads: built.ok()?, idle: Semaphore::new(threads).into() })
     }

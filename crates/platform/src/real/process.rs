@@ -176,6 +176,7 @@ fn start_at_normal_priority(runtime: Handle, job: impl FnOnce() + Send + 'static
 }
 
 fn lower_thread_priority() {
+    super::pinning::unpin();
     IS_LOWERED.set(true);
     // Elsewhere this would apply to the whole process.
     if cfg!(target_os = "linux")

@@ -34,7 +34,10 @@ static WRITTEN: AtomicU64 = AtomicU64::new(0);
 static REAPER: LazyLock<Sender<fs::File>> = LazyLock::new(|| {
     let (sender, files) = mpsc::channel();
     // Without the thread, sending fails, which closes the file and frees it at once.
-    let _ = thread::Builder::new().name("reaper".into()).spawn(move || reap(&files));
+    let _ = thread::Builder::new().name("reaper".into()).spawn(move || {
+        super::pinning::unpin();
+        reap(&files)
+    });
     sender
 });
 

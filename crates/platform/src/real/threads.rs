@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
+use super::pinning::unpin;
 use crate::Host;
 
 /// Each time that work leaves a worker, a thread is started unless one is idle. On a busy machine hundreds pile up, and the
@@ -29,14 +30,17 @@ pub(super) static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// Likewise. They are enough to keep a disk busy.
 pub(crate) static PAGE_WAITERS: LazyLock<Runtime> = LazyLock::new(|| {
-    let pool = Builder::new_current_thread().max_blocking_threads(32).thread_name("paging").build();
+    let pool =
+        Builder::new_current_thread().max_blocking_threads(32).on_thread_start(unpin).thread_name("paging").build();
     pool.expect("a runtime without drivers needs nothing from the system")
 });
 
 /// Begins the runtime of a process that has a memory budget of so many bytes.
 pub fn runtime_within(budget: usize) -> Builder {
     BUDGET.store(budget, Relaxed);
-    within_budget(Builder::new_multi_thread())
+    let mut runtime = within_budget(Builder::new_multi_thread());
+    crate::polls::watch(&mut runtime);
+    runtime
 }
 
 /// The most threads in each pool.
@@ -45,7 +49,7 @@ pub(crate) fn pool_size() -> usize {
 }
 
 fn within_budget(mut runtime: Builder) -> Builder {
-    runtime.max_blocking_threads(pool_size());
+    runtime.max_blocking_threads(pool_size()).on_thread_start(unpin);
     if BUDGET.load(Relaxed) <= MAX_BUDGET_TO_END_THREADS_EARLY {
         runtime.thread_keep_alive(BRIEF_KEEP_ALIVE);
     }

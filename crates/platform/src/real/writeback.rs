@@ -88,6 +88,7 @@ impl Drop for Writeback {
 }
 
 fn send_steps() {
+    super::pinning::unpin();
     let (mut turns, mut steps, mut rest_ends) = (Turns::new(), STEPS.lock(), Instant::now());
     loop {
         let began = Instant::now();

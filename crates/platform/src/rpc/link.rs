@@ -42,7 +42,7 @@ type Answer = Result<Vec<u8>, Error>;
 
 pub struct Link {
     peer: Peer,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
@@ -74,7 +74,7 @@ impl Link {
     pub fn new(peer: Peer) -> Link {
         Link {
             peer,
-            outbox: Outbox::default(),
+            outbox: Arc::default(),
             calls: Mutex::default(),
             next_call: AtomicU64::new(0),
             responsive: AtomicBool::new(true),
@@ -209,7 +209,7 @@ impl Link {
                             lanes.for_each(|lane| lane.doubt(failed_at, started.elapsed()));
                         }
                         *link.connected_at.lock() = Some(Instant::now());
-                        let Err(error) = link.exchange(Connection::new(stream)).await;
+                        let Err(error) = link.exchange(Connection::new(stream, &link.outbox)).await;
                         *link.connected_at.lock() = None;
                         // On a congested link, two lanes could otherwise end each other for ever.
                         failed_at = (error.kind() != OUTLIVED).then(Instant::now);
@@ -282,7 +282,7 @@ impl Link {
                     self.deliver(header, body)?;
                 }
             }
-            connection.flush(cx, &self.outbox)?;
+            connection.flush(cx)?;
             // After the flush, since from there on any new call that matters to its timer wakes this task.
             watchdog.watch(cx, self)?;
             Poll::Pending
@@ -359,7 +359,11 @@ impl Watchdog<'_> {
                 return Err(io::Error::new(OUTLIVED, "the peer answers only on a newer connection"));
             }
             self.silent_ticks = if heard || !self.armed { 0 } else { self.silent_ticks + 1 };
-            self.armed = link.calls.lock().owed > 0;
+            let calls = link.calls.lock();
+            self.armed = calls.owed > 0;
+            // Under that lock, so that the call which needs the timer to run again is sure to wake this task.
+            link.outbox.share(self.armed);
+            drop(calls);
             if !self.armed {
                 break;
             }

@@ -14,6 +14,7 @@ mod identity;
 mod link;
 mod own;
 mod seeds;
+mod sending;
 mod server;
 
 use std::any::Any;
@@ -38,6 +39,7 @@ pub use self::link::Assurance;
 use self::link::Link;
 pub(crate) use self::own::is_in_own_call;
 use self::seeds::Seeds;
+pub(crate) use self::sending::{begin_poll, end_poll, send_now};
 pub use self::server::assure_caller;
 use crate::Host;
 

@@ -171,21 +171,22 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
     let greeting = frame::greet_as_server(&mut *stream, rpc.versions(), |version| rpc.introduction(version));
     let versions = tokio::time::timeout(HELLO_TIMEOUT, greeting).await??;
     let host = &rpc.0.host;
-    let mut connection = Connection::new(stream);
     let outbox = Arc::new(Outbox::default());
+    outbox.share(true);
+    let mut connection = Connection::new(stream, &outbox);
     let mut handling = Handling::default();
     let mut progress_sent = host.now();
     poll_fn(|cx| {
         // The cluster version may have risen since the hello.
         frame::check_overlap(rpc.versions(), versions)?;
         // The last poll's handlers may have used up the task's budget before it could write.
-        connection.flush(cx, &outbox)?;
+        connection.flush(cx)?;
         outbox.mark_awake();
         let woken = host.now();
         loop {
             // A peer that does not read its replies gets no more work done.
             if !outbox.has_room(0) {
-                connection.flush(cx, &outbox)?;
+                connection.flush(cx)?;
                 if !outbox.has_room(0) {
                     return Poll::Pending;
                 }
@@ -198,7 +199,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
                         task.into_iter().for_each(|task| handling.add(header.call, task));
                         // For as long as the connection worked, the caller would not look its peer's name up again.
                         if ours.zip(header.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
-                            connection.flush(cx, &outbox)?;
+                            connection.flush(cx)?;
                             return Poll::Ready(Err(io::Error::other("the caller is of another cluster")));
                         }
                     }
@@ -221,7 +222,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
             outbox.push(&frame::signal(Kind::Progress));
             progress_sent = woken;
         }
-        connection.flush(cx, &outbox)?;
+        connection.flush(cx)?;
         Poll::Pending
     })
     .await

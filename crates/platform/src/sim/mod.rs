@@ -131,6 +131,7 @@ impl World {
 fn runtime(seed: u64) -> Runtime {
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true);
+    crate::polls::watch(&mut builder);
     // Tokio draws on its own generator, for instance to order the waiters of a watch channel.
     #[cfg(tokio_unstable)]
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
