@@ -14,8 +14,6 @@ pub mod scheduler {
     pub const WAITING_FOR_THE_DISK: usize = 4;
     /// How much later a pass is due for each moment that it has run.
     pub const SLOWDOWN: u32 = 4;
-    /// How much later a range is due than it arrives.
-    pub const RANGE_DELAY: Duration = Duration::from_millis(24);
     /// A pass that no other step waits for yields its worker at one pause in so many, which is about every millisecond.
     pub const PAUSES_PER_YIELD: u32 = 4;
     /// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay

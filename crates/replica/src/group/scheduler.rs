@@ -9,7 +9,6 @@
 //! - A brief step, such as a probe, is due before it arrives, since some pass is waiting for it.
 //! - A pass is due when it arrives, and later by a multiple of the time that it has run. So cheap passes overtake
 //!   a long one, but only those that come soon after it: it is slowed by at most that multiple, and never starved.
-//! - A range of a dear pass is due somewhat later than it arrives, as if it had run for a while already.
 //!
 //! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at
 //! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
@@ -23,8 +22,8 @@ mod shares;
 use crate::group::scheduler::shares::Shares;
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
-    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RANGE_DELAY, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL,
-    SLOW_STRETCH, SLOWDOWN, WAITING_FOR_THE_DISK,
+    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
+    SLOWDOWN, WAITING_FOR_THE_DISK,
 };
 use epochal_platform::{TimeTaken, paging::is_memory_far_short};
 use epochal_routes::messages::{Insistence, Origin};
@@ -245,11 +244,6 @@ impl Scheduler {
         state.queues[class as usize].insert(place, call);
         Waiter { scheduler: self, class, place, called }
     }
-}
-
-/// When a step that arrives is due. A range is part of a dear pass, and waits as if that had run for a while.
-pub(crate) fn first_due(arrived: Instant, is_range: bool) -> Instant {
-    if is_range { arrived + RANGE_DELAY } else { arrived }
 }
 
 /// When a pass is due again, after running for so long.

@@ -55,7 +55,8 @@ pub(crate) async fn run_step(
         is_collected: AtomicBool::new(false),
         has_assured: AtomicBool::new(request.is_range.0),
         ranges: AtomicUsize::new(0),
-        state: Mutex::new(State::new(admitted, arrived, request.is_range.0)),
+        has_sent_a_range_away: AtomicBool::new(false),
+        state: Mutex::new(State::new(admitted, arrived)),
     };
     let mut stalls = Duration::ZERO;
     // By the time of this refusal, the gateway has given up too.
@@ -99,6 +100,7 @@ struct Running<'a> {
     has_assured: AtomicBool,
     /// How many ranges it has dealt out among the replicas.
     ranges: AtomicUsize,
+    has_sent_a_range_away: AtomicBool,
     state: Mutex<State<'a>>,
 }
 
@@ -117,10 +119,10 @@ struct State<'a> {
 }
 
 impl<'a> State<'a> {
-    fn new(admitted: Admitted<'a>, now: Instant, is_range: bool) -> Self {
+    fn new(admitted: Admitted<'a>, now: Instant) -> Self {
         State {
             slot: None,
-            due: scheduler::first_due(now, is_range),
+            due: now,
             admitted,
             others_ran: Duration::ZERO,
             asked: 0,
@@ -256,7 +258,8 @@ impl Running<'_> {
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
         let time_left = self.deadline.left();
         let mut request = RunStep { group, step, time_left, insistence, silent_nodes, ..*self.request };
-        let reply = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
+        let leaves = || self.has_sent_a_range_away.store(true, Relaxed);
+        let reply = self.routes.run_step_noting(&mut request, hedge, leaves).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
             let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));
             StepReply { answer: Err(error), timing: Timing::default(), work: Duration::ZERO }
@@ -303,6 +306,10 @@ impl Peers for Running<'_> {
 
     fn filters(&self) -> &FilterCache {
         self.filters
+    }
+
+    fn has_kept_its_ranges(&self) -> bool {
+        !self.has_sent_a_range_away.load(Relaxed)
     }
 
     async fn pause(&self) {

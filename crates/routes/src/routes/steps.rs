@@ -14,6 +14,11 @@ impl Routes {
     /// Like [`Routes::ask`], for a step. The request's insistence is the most that it may come to. The reply's timing
     /// covers the whole call.
     pub async fn run_step(&self, request: &mut RunStep, hedge: Hedge) -> Option<StepReply> {
+        self.run_step_noting(request, hedge, || {}).await
+    }
+
+    /// The same, but `leaves` is called whenever a range goes to another node.
+    pub async fn run_step_noting(&self, request: &mut RunStep, hedge: Hedge, leaves: impl Fn()) -> Option<StepReply> {
         let began = Instant::now();
         let time_allowed = request.time_left;
         let (group, origin) = (request.group, request.origin.0);
@@ -36,6 +41,9 @@ impl Routes {
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if spare > 0 || is_range { hedge } else { Hedge::IfSilent };
             let call = |replica: &Peer, _| {
+                if is_range && !self.rpc.is_me(replica) {
+                    leaves();
+                }
                 // A second copy must stop when the first would have.
                 request.time_left = time_allowed.saturating_sub(began.elapsed());
                 // Its reply has no bound, since the step is too much work to do twice.

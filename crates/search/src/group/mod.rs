@@ -53,6 +53,11 @@ pub trait Peers: Sync {
     /// The node's copies of other groups' lists.
     fn filters(&self) -> &FilterCache;
 
+    /// Whether all the ranges that the step has asked for went to this very node, and so took no round trip.
+    fn has_kept_its_ranges(&self) -> bool {
+        false
+    }
+
     /// Is awaited after about every quarter of a millisecond of work, to let other work run.
     fn pause(&self) -> impl Future<Output = ()> + Send;
 }

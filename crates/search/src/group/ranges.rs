@@ -62,7 +62,9 @@ pub async fn run_side_by_side(
     let limit = share_of_limit(pass.count_limit, ranges.len() as u64);
     let mut shares = try_join_all(ranges.iter().map(|seqs| run(seqs.clone(), limit)).collect::<Vec<_>>()).await?;
     let mut all = PassResults::default();
-    let rounds_of = |shares: &[Box<PassResults>]| 1 + shares.iter().map(|it| it.cost.rounds).max().unwrap_or(0);
+    let rounds_of = |shares: &[Box<PassResults>]| {
+        u32::from(!peers.has_kept_its_ranges()) + shares.iter().map(|it| it.cost.rounds).max().unwrap_or(0)
+    };
     let mut rounds = rounds_of(&shares);
     if limit < pass.count_limit && shares.iter().map(|share| share.count).sum::<u64>() < pass.count_limit {
         let cut_short = Vec::from_iter((0..shares.len()).filter(|&range| shares[range].count >= limit));
