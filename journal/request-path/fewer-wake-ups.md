@@ -45,6 +45,12 @@ So a worker with a queue now wakes the connection's task as before. That last ru
 
 **A later round of the watermark now serves the reads of an earlier one** that is stuck. Rounds had been published in their order.
 
+## Two stories that failed on the way
+
+- **A step on the gateway's own node was never sent to a second replica for being late,** since it had no way to say that it was only dear. That set the p99.9 of the simulation's `tail` stories, one of which came out at 61 ms against its limit of 60.
+  Own calls now carry the assurance too. Beside a frozen term node, three seeds' p99.9 went from 56, 51 and 78 ms to 30, 30 and 33. What those copies cost real nodes was not measured by itself.
+- **A read that timed out on slow steps blamed its group for being out of reach.** By reading, another call had just suspected both live replicas, and their pongs were on their way. The check of health now counts any bytes that it has heard meanwhile.
+
 ## What lost
 
 | Idea | Outcome |

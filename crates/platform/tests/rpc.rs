@@ -242,10 +242,12 @@ fn a_handler_assures_only_its_own_caller() {
             assure_caller();
             pending().await
         });
-        let calls = [0, 2].map(|number| a.call(&at(b), &Note(number)));
-        for expected in [[true, false], [true, true]] {
-            sleep(SECOND * 3 / 2).await;
-            assert_eq!(calls.each_ref().map(|call| call.assurance().unwrap().is_given()), expected);
+        for caller in [a, b] {
+            let calls = [0, 2].map(|number| caller.call(&at(b), &Note(number)));
+            for expected in [[true, false], [true, true]] {
+                sleep(SECOND * 3 / 2).await;
+                assert_eq!(calls.each_ref().map(|call| call.assurance().is_given()), expected);
+            }
         }
     });
 }

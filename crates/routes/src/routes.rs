@@ -203,8 +203,7 @@ impl Routes {
         let mut calls = SmallVec::<[Call<R>; 2]>::new();
         let mut sent = SmallVec::<[Instant; 2]>::new();
         let mut busy = None;
-        // The first is `None` for a step on this very node, of which nothing tells whether it is late or only long.
-        let (mut was_late, mut is_straggling) = (None, false);
+        let (mut was_late, mut is_straggling) = (false, false);
         // Each round asks one more replica, and ends with a reply or after the hedge delay.
         loop {
             if let Some(busy) = busy
@@ -242,8 +241,7 @@ impl Routes {
                 waiting.push(node);
                 untried = untried.saturating_sub(1);
             }
-            let assurances =
-                SmallVec::<[_; 2]>::from_iter(calls.iter().map(|call| call.assurance().filter(|_| is_step)));
+            let assurances = SmallVec::<[_; 2]>::from_iter(calls.iter().map(|call| is_step.then(|| call.assurance())));
             let assured = || assurances.iter().rposition(|it| it.as_ref().is_some_and(Assurance::is_given));
             let overdue = async {
                 tokio::select! {
@@ -265,14 +263,11 @@ impl Routes {
                     self.wait_to_hedge(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
-            let is_watched = !is_step || assurances.last().is_some_and(Option::is_some);
-            was_late = was_late.or(is_watched.then_some(false));
             let late = async {
-                let (bar, last_sent) =
-                    bar.zip(sent.last()).filter(|_| !is_large && (is_watched || waiting.len() > 1))?;
+                let (bar, last_sent) = bar.zip(sent.last()).filter(|_| !is_large)?;
                 await_lateness(*last_sent, bar).await;
-                if is_watched && assured().is_none() {
-                    was_late = Some(true);
+                if assured().is_none() {
+                    was_late = true;
                     let has_spare = idle.iter().any(|&next| self.is_spare(&roster, set, next));
                     if has_spare && self.hedging.lock().pay(true) {
                         return Some(Late::Copy);
@@ -293,7 +288,8 @@ impl Routes {
                     let asked = sent.remove(place);
                     match reply {
                         Ok(Ok(answer)) => {
-                            if let Some((kind, was_late)) = cheap.zip(was_late) {
+                            // Steps on this very node take no round trip, and would make all others seem late.
+                            if let Some(kind) = cheap.filter(|_| !is_step || !self.rpc.is_me(roster.peer(node))) {
                                 self.hedging.lock().note_lateness(kind, was_late);
                             }
                             if is_straggling {

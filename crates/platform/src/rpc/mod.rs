@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use epochal_compat::{ClusterVersion, Supported};
@@ -35,7 +35,6 @@ use tokio::sync::watch;
 use self::frame::Kind;
 use self::identity::Identity;
 pub use self::identity::{Introduction, Peer, cluster_uuid, keyed_hash};
-pub use self::link::Assurance;
 use self::link::Link;
 pub(crate) use self::own::is_in_own_call;
 use self::seeds::Seeds;
@@ -124,11 +123,32 @@ enum Way<R: Request> {
 }
 
 impl<R: Request> Call<R> {
-    /// What tells whether its handler has [assured](assure_caller) it. `None` if that runs in this process.
-    pub fn assurance(&self) -> Option<Assurance> {
+    /// What tells whether its handler has [assured](assure_caller) it.
+    pub fn assurance(&self) -> Assurance {
         match &self.0 {
-            Way::Own(_) => None,
-            Way::Sent(call) => Some(call.assurance()),
+            Way::Own(own::Outcome::Known(_)) => Assurance(Assured::Never),
+            Way::Own(own::Outcome::Awaited { is_assured, .. }) => Assurance(Assured::Own(is_assured.clone())),
+            Way::Sent(call) => Assurance(Assured::Sent(call.assurance())),
+        }
+    }
+}
+
+/// The caller's end of [`assure_caller`].
+pub struct Assurance(Assured);
+
+enum Assured {
+    Never,
+    Own(Arc<AtomicBool>),
+    Sent(link::Assurance),
+}
+
+impl Assurance {
+    /// Whether it has come, for a call that is still waiting.
+    pub fn is_given(&self) -> bool {
+        match &self.0 {
+            Assured::Never => false,
+            Assured::Own(is_assured) => is_assured.load(Relaxed),
+            Assured::Sent(assurance) => assurance.is_given(),
         }
     }
 }

@@ -8,7 +8,8 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -27,6 +28,11 @@ const BUDGET: u32 = 128;
 
 thread_local!(static IS_IN_OWN_CALL: Cell<bool> = const { Cell::new(false) });
 
+tokio::task_local! {
+    /// Is set once the running handler has [assured](super::assure_caller) its caller.
+    pub static IS_ASSURED: Arc<AtomicBool>;
+}
+
 pub type Handler<R> = Box<dyn Fn(R) -> BoxFuture<'static, <R as Request>::Reply> + Send + Sync>;
 
 /// Whether this is a handler that its caller is running.
@@ -37,7 +43,7 @@ pub fn is_in_own_call() -> bool {
 /// How such a call stands.
 pub enum Outcome<T> {
     Known(Option<Result<T, Error>>),
-    Awaited { reply: oneshot::Receiver<T>, _cancelled_with_it: Option<Task> },
+    Awaited { reply: oneshot::Receiver<T>, is_assured: Arc<AtomicBool>, _cancelled_with_it: Option<Task> },
 }
 
 impl<T> Outcome<T> {
@@ -67,8 +73,9 @@ pub fn call<R: Request>(rpc: &Rpc, request: &R, if_dropped: IfDropped) -> Outcom
         Ok(Err(cause)) | Err(cause) => return refuse(cause),
     };
     let (began, was_in_own_call) = (host.now(), IS_IN_OWN_CALL.replace(true));
+    let is_assured = Arc::<AtomicBool>::default();
     let started = catch_unwind(AssertUnwindSafe(|| {
-        let mut work = handler(request);
+        let mut work = Box::pin(IS_ASSURED.scope(is_assured.clone(), handler(request)));
         // A caller that makes very many calls must not keep its worker for all of them.
         (coop::has_budget_remaining().then(|| work.as_mut().now_or_never()).flatten(), work)
     }));
@@ -85,7 +92,7 @@ pub fn call<R: Request>(rpc: &Rpc, request: &R, if_dropped: IfDropped) -> Outcom
             });
             let mut task = Some(host.spawn(finish));
             task.take_if(|_| if_dropped == IfDropped::GoesOn).into_iter().for_each(Task::detach);
-            Outcome::Awaited { reply, _cancelled_with_it: task }
+            Outcome::Awaited { reply, is_assured, _cancelled_with_it: task }
         }
         Err(panic) => {
             host.process.caught_panic(panic);

@@ -50,6 +50,10 @@ tokio::task_local! {
 /// From inside a handler, tells its caller that the request is much work and is getting on. A ping could not show that, since one
 /// thread may answer it while the handler's has no core.
 pub fn assure_caller() {
+    // A handler's own calls begin inside it, so theirs is the innermost.
+    if super::own::IS_ASSURED.try_with(|is_assured| is_assured.store(true, Relaxed)).is_ok() {
+        return;
+    }
     let _ = CALLER.try_with(|caller| caller.outbox.push(&frame::signal_for(caller.call, Kind::Progress)));
 }
 

@@ -52,6 +52,8 @@ impl Routes {
         let mut waiting = Replicas::from_slice(roster.replicas(set));
         let mut calls = waiting.iter().map(|&node| self.rpc.call(roster.peer(node), request)).collect();
         while !waiting.is_empty() {
+            let bytes_heard = || waiting.iter().map(|&node| self.rpc.bytes_from(roster.peer(node))).sum::<u64>();
+            let heard_before = bytes_heard();
             tokio::select! {
                 biased;
                 (place, reply) = first_reply(&mut calls) => match reply {
@@ -59,7 +61,9 @@ impl Routes {
                     Ok(_) => return note(true),
                 },
                 _ = self.wait_to_hedge(&roster, &waiting, self.hedge_delay(), 1) => {
-                    note(waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node))));
+                    // Another call may have suspected them a moment ago, so that its pings are still on their way.
+                    let is_any_responsive = waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node)));
+                    note(is_any_responsive || bytes_heard() > heard_before);
                 }
             }
         }
