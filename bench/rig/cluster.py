@@ -36,7 +36,7 @@ def lay_out(layout: str) -> tuple[list[Machine], Machine]:
         servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 2) for n in range(12)]
         return servers, Machine(LOAD_MACHINE, "", "", cores, 0)
     if layout == "large":
-        roles = 5 * ["documents"] + ["coordinator,terms"] + 12 * ["gateway,terms"]
+        roles = ["coordinator,documents"] + 4 * ["documents"] + 13 * ["gateway,terms"]
         servers = [Machine(1 + n, ZONES[n % 3], roles[n // 3], cores, 4) for n in range(54)]
         return servers, Machine(LOAD_MACHINE, "", "", cores, 0)
     free = iter(32 * cores)

@@ -24,6 +24,9 @@ Three free workers had a p99 of 53 ms at 15,000, once the merges had ended, on 2
 
 On the rig's machines of 2 and 3 cores, each with one node, beside idle merges and stalls, pinning took 8% off the p99 (error 3.2) and 11% off the p99.8 (error 4.7), for 1.7% more CPU (error 1.2).
 
+At 400 million listings and the peak, on hosts that took an eighth of the cores, the variants took six turns of 10 s each. The medians of their p50 and p99 were 50 and 400 ms with free workers, 40 and 300 with pinned ones,
+and 39 and 265 if those could also preempt, for the same CPU. **That is likely, and not shown:** the turns had the period of the checkpoints, and a repeat in another order was spoilt by its load machine.
+
 ## The choice
 
 - The launcher gives each node its share of the cores rounded down, where it rounded up, and pins the workers if all fit. Twelve nodes on 32 cores so have 24, and flushes, merges and applying float over all.
