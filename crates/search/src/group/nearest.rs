@@ -195,10 +195,10 @@ impl<'a> Best<'a> {
         if self.lists.len() == list.source {
             self.lists.push(DriverList { words: list.words.clone(), ..*list });
         }
-        if self.found.len() >= 2 * self.depth {
+        if self.found.len() / 2 >= self.depth {
             self.trim();
         }
-        self.found.len() <= MAX_TIES * self.depth
+        self.found.len() <= MAX_TIES.saturating_mul(self.depth)
     }
 
     fn trim(&mut self) {

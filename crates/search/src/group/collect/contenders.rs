@@ -103,7 +103,7 @@ impl Contenders {
             let class = self.classes.entry(class).or_default();
             if seq >= class.floor {
                 class.members.push(seq);
-                if class.members.len() >= 2 * self.depth {
+                if class.members.len() / 2 >= self.depth {
                     class.raise_floor(self.depth);
                     self.is_any_full = true;
                 }
