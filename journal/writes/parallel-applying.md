@@ -3,7 +3,7 @@
 > **In short.** A partition cuts a large epoch into chunks, by the record alone, and a group shares its memtable's stripes among threads. A bulk of 99 MB then held
 > other writes up for 0.95 s. The aim of loading 350,000 listings a second was missed: loading is limited by CPU and by the memory budget.
 >
-> **Since then.** [The disk turned out to limit it first](a-congested-disk.md), and the budget does so less.
+> **Since then.** [The disk turned out to limit it first](a-congested-disk.md), and the budget does so less. From version 10, [smaller epochs are cut too](where-an-edit-waits.md).
 
 **Problem.** One thread applied each replica. Three large nodes loaded 70,000 listings a second where twelve small ones loaded 141,000, and a bulk of 99 MB
 stopped other writes for 2.6 s. All replicas must make the same bytes, whatever their cores. But an epoch's writes depend on each other in four ways: through a document
