@@ -31,7 +31,7 @@ Medians do not add up, and the first row is half of the time between one gateway
 
 ## Trials on the rig
 
-[The rig](../../bench/rig/README.md) got the same 54 nodes. These are of 2,000 searches and 20,000 edits a second with `stalls`, on 32 quiet cores, **with free syncs.** Switches took turns within one run, three slots of 2 s each.
+[The rig](../../bench/rig/README.md) got the same 54 nodes. These are of 2,000 searches and 20,000 edits a second with `stalls`, on 32 quiet cores, **with free syncs.** [Switches](where-an-edit-waits.patch) took turns within one run, three slots of 2 s each.
 
 | | Edits' p50, p99, ms | Searches' p99 | Cores | Sent, MB/s | Packets a ms |
 | --- | --- | --: | --: | --: | --: |
