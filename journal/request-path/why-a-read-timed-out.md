@@ -23,6 +23,7 @@ The read also keeps how long it waited for its epoch, for its turn, and for its 
 **What it gets wrong.**
 
 - The check is of all sets. A costly count gets a 503 while a partition that it does not need is wholly down. [That has since been mended](../bugs/v8-r24-a-count-blamed-a-set-that-it-did-not-need.md).
+- A replica used to count as silent while any ping to it was on its way, so one in six seeds of `too_much_work_is_the_reads_own_fault…` got a 503. It now counts as in reach if anything came from it during the round.
 - It is made from the gateway. If two groups cannot reach each other in any zone, while the gateway reaches both, the search gets a 429.
 - With a `timeout` of some tens of milliseconds, a frozen set may not be found out in time.
 
