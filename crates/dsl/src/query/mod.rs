@@ -88,7 +88,15 @@ pub fn compile_filters(
 ) -> Result<Vec<Query>> {
     let parts = &mut Parts::default();
     let mut compiler = Compiler { scoring: false, within, ..Compiler::new(schema, meter, parts) };
-    filters.into_iter().map(|filter| compiler.query(filter)).collect()
+    let compile = |filter| {
+        let filter = compiler.query(filter)?;
+        // It matches documents, so it would pass none of their objects.
+        if vectors::has_knn(&filter) {
+            compiler.require_documents("knn")?;
+        }
+        Ok(filter)
+    };
+    filters.into_iter().map(compile).collect()
 }
 
 struct Compiler<'a> {

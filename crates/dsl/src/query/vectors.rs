@@ -110,12 +110,15 @@ fn names_inside(query: &Json, top: &str, schema: &Schema) -> bool {
     }
 }
 
+pub(super) fn has_knn(query: &Query) -> bool {
+    !holds_throughout(query, &|part| !matches!(part, Query::Nearest(_)))
+}
+
 /// What a `nested` query comes to if its inside has a `knn`: that one, which scores a document by its nearest object.
 pub(super) fn of_nested(nested: &Nested) -> Result<Option<Query>> {
-    let is_knn = |part: &Query| matches!(part, Query::Nearest(_));
-    let is_alone = holds_throughout(&nested.query, &|part| is_knn(part) || matches!(part, Query::Boost(..)));
+    let is_alone = holds_throughout(&nested.query, &|part| matches!(part, Query::Nearest(_) | Query::Boost(..)));
     match nested.score_mode {
-        _ if holds_throughout(&nested.query, &|part| !is_knn(part)) => Ok(None),
+        _ if !has_knn(&nested.query) => Ok(None),
         _ if !is_alone => {
             Err(Failure::illegal("a [knn] must be all of the [query] of its [nested]; give it a [filter]"))
         }

@@ -259,6 +259,10 @@ fn a_document_is_as_near_as_the_nearest_of_its_nested_objects() {
         let refusal = client.post("/shop/_search", json!({"query": query})).expect(400);
         assert!(refusal.to_string().contains(cause), "{refusal}");
     }
+    let near = json!({"near": {"filter": nested(json!({"k": 1}))["nested"]["query"]}});
+    let counted = json!({"aggs": {"parts": {"nested": {"path": "parts"}, "aggs": near}}});
+    let refusal = client.post("/shop/_search", counted).expect(400);
+    assert!(refusal.to_string().contains("[knn] is not supported inside [nested]"), "{refusal}");
     let refusal = client.put("/shop/_doc/pile", json!({"parts": vec![part("leg", json!([1, 1])); 1025]})).expect(400);
     assert!(refusal.to_string().contains("at most 1024 vectors"), "{refusal}");
 }
