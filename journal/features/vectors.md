@@ -56,12 +56,7 @@ and further sort keys would each need a second implementation.
 | A list of their own in the catalog | It would repeat what stored scripts have: a history for pins, the continuous backup, restores, salvage, and a limit on their size |
 | Among the stored scripts, under ids with a `#`, which no script can have | Chosen. It needs no new format |
 
-The formulas were read in the source of OpenSearch's `neural-search`. That plugin could not be run, so no test compares with it.
-
-## What the codebook will need
-
-It needs no other layout. A filing already names its cell in 32 bits, and has a code of any length. The first cell stays, for what has not been filed elsewhere. A reissue that carries another cell and code refiles a
-vector without copying it. What is missing is the codebook's own index, its generation in the coordinator, a way for a gateway to pass a cell with a write, and the choice of cells in `find_nearest`.
+The formulas were read in the source of OpenSearch's `neural-search`. They were [later compared](the-codebook.md#against-opensearch) with a running one.
 
 ## Measured
 
@@ -101,9 +96,6 @@ Its test passed three times before large merges wrote runs, and then failed in t
 An edit of its price then cost as much as a new vector, and a bulk of over 1,280 such edits ran out of the budget that it had kept to the first time. How many were rescued went by the time of the checkpoint.
 A rescued version now brings its vectors apart from its source, so the edit costs what it did.
 
-## What is left
+## What came next
 
-1. Build the codebook, without which no index of millions can be searched.
-2. Tune the scan: test a bound before a posting's life, and store vectors uncompressed.
-3. Time the main job with and without this work. Only its counts of allocations, calls and bytes were compared.
-4. Add radial searches, and vectors in nested objects.
+[The codebook](the-codebook.md), with a faster scan, radial searches, and vectors in nested objects.
