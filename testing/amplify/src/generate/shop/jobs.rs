@@ -68,6 +68,17 @@ pub fn snapshot(dice: &mut Dice, index: &Index) -> Draft {
         .then("DELETE", repository, "")
 }
 
+/// The repository does not exist, since a cluster that began to follow would refuse all later writes.
+pub fn replication(dice: &mut Dice, _: &Index) -> Draft {
+    let path = |verb: &str| format!("/_plugins/_replication/_all/{verb}");
+    let repository = "r".repeat(dice.size("repository_bytes", JSON_ROOM));
+    Draft::plain("PUT", path("_start"), format!(r#"{{"leader_alias":"{repository}"}}"#))
+        .then("GET", path("_status"), "")
+        .then("POST", path("_pause"), "{}")
+        .then("POST", path("_resume"), r#"{"allow_stale_reads":true}"#)
+        .then("POST", path("_stop"), r#"{"force":true}"#)
+}
+
 /// What the commands `backup` and `restore` send.
 pub fn backup(dice: &mut Dice, index: &Index) -> Draft {
     let backup = format!("/_epochal/backup/{ID}");

@@ -12,7 +12,7 @@ pub static SETUP: [Kind; 3] = [
     write("crowd-shop", 0, index::crowd),
     write("stock-shop", 0, index::stock),
 ];
-pub static KINDS: [Kind; 16] = [
+pub static KINDS: [Kind; 17] = [
     read("few-scripts", 2, programs::few_on_all_documents),
     read("many-scripts", 2, programs::many_on_one_document),
     write("growing-write", 3, programs::write),
@@ -29,4 +29,5 @@ pub static KINDS: [Kind; 16] = [
     write("task", 2, jobs::task),
     write("snapshot", 1, jobs::snapshot),
     write("backup", 1, jobs::backup),
+    write("replication", 1, jobs::replication),
 ];
