@@ -80,6 +80,7 @@ pub fn story(dice: &mut Dice, index: &Index) -> Draft {
         .then("POST", format!("{name}/_search"), search)
         .then("PUT", "/_search/pipeline/ranks", r#"{"phase_results_processors":[{"score-ranker-processor":{}}]}"#)
         .then("POST", format!("{name}/_search"), hybrid)
+        .then("GET", format!("{name}/_codebooks"), "")
         .then("POST", format!("{name}/_mget"), gets)
         .then("POST", format!("{name}/_bulk"), edits);
     Draft { sending: Some((1, std::time::Duration::from_secs(10))), ..story }
