@@ -88,3 +88,10 @@ The last needs a term that no visible document has, so it has a story of its own
   Searches under an idle pin took up to 1.2 s, waiting for an election.
 - The ten minutes for which keys and deleted documents' versions last, since runs are shorter.
 - HTTP, large documents and large indexes, clusters of one node, and races between threads.
+
+## New seeds at version 10
+
+Batches of 30 or 60 were run in all eight ranges, from the offsets 3100000 and 3200000, on four builds from c619ccb6 to 1476fd09. Of 1500 seeds, 1499 passed, and 420 of those were on the last build. One batch of 60 was stopped for want of cores, and one at the end of the time. Neither is counted.
+
+Seed 4003100003 failed. It wiped a member and then moved it beside a vacant seat, for which the manual has an operator's step. To let such a member record itself would weaken a guarantee, since the survivor could then lose its disk and recover from the old machine alone.
+So the simulation now takes that step, once the cluster has failed to recover and the status advises it. A second reader checked the change.
