@@ -1,6 +1,6 @@
 # Long texts in fewer bytes
 
-> **In short.** Positions are packed, descriptions get no features, and a small table is merged to one lean segment once its writes stop. WANDS went from 3.8 times OpenSearch's disk to under twice.
+> **In short.** Positions are packed, descriptions get no features, and a small table is merged to one lean segment once its writes stop. WANDS went from 3.8 times OpenSearch's disk to twice.
 
 **The problem.** A listing with a description took 1,750 bytes in 13 groups, against 690 without. One copy of Wayfair's WANDS catalogue took four times OpenSearch's disk. Nobody knew where those bytes went.
 
@@ -26,6 +26,8 @@ These are bytes for each of its 42,994 products, in 4 groups and 4 partitions.
 | **The groups** | **1,783** | **812** |
 | **The partitions** | **278** | **262** |
 | OpenSearch, all of it | 539 | |
+
+A second load of each gave 2,037 and 1,087 in all, so the ratio was 1.99 and 2.02. Vocabularies were compressed after that. The logs, which took over 70 MB more just after a load, are not counted, and nor is OpenSearch's.
 
 ## What was changed
 

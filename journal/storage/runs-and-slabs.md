@@ -105,6 +105,7 @@ All 400 answers that were checked were exact. But **the peak was 9.8% over the m
 The same at a tenth of the size, with the least sizes of jobs shrunk alike, showed each job. The peak was one merge of rows, of a segment that the load had left, and that was a fifteenth of the group. No segment was ever split, so it needed
 that room at every rewrite. The segments of version 9 would have done the same. The model had them too, but only sixteen equal ones. Such a segment is now cut into pieces the first time.
 The next largest share was the slabs that sweeps had partly passed, with up to 3.8%, so there are now 256 slabs to a store and not 160.
+With both, that small run's peak fell from 5.7% over the mean to **4.3%, which still misses the aim.** It had 35 segments of rows for 23, whose cost to searches was not timed. The run at 40 million was not repeated.
 
 At 400 million, where a machine's memory was 1.3 times its group, a pin of five minutes was closed without the burst of refused edits. But the 54 nodes had 5,000 major faults a second for 30 s, and then 300 to 1,900, and their merges took 16 cores
 for the nine minutes that were left. That build still [saved all dead rows at each commit](what-a-commit-costs.md).

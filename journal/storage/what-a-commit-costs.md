@@ -33,3 +33,8 @@ The writer took each column in turn through all rows, two or three times. So eac
 and dates are divided by multiplying. Files of version 7 still have the bytes that release b2e1ba4 writes.
 
 To copy the records' bits was the first plan. But that needs the same layout in all sources, and bounds, keywords and columns of dead rows would then stay for ever.
+
+## What it gained
+
+**Nothing here was timed on quiet cores, or at the true size.** A test with 60,000 rows shows that commits write under a third as much. In the profile above, writing rows took 6.5 times as long as finding which postings are alive, which has not changed.
+In one at 4 million listings it now takes 1.4 times as long. Side by side, once, `search_cost --listings 3000000 --dead-one-in 6 --edits 1000000 --edit-rate 600 --tight` had merges take 38.7 µs an edit for 41.9, though the two did not make the same merges.
