@@ -60,7 +60,7 @@ These were made after the trials, and **were not timed alone on a cluster.**
 
 | Change | Evidence |
 | --- | --- |
-| A gateway's next batch leaves when it is due, though the last is not sealed. It goes by the pace of its latest verdicts, and has at most three under way. | In the simulator, a distant gateway is now in over four fifths of the epochs. It doubles the slices where gateways had been in every second one. |
+| A gateway's next batch leaves when it is due, though the last is not sealed. It goes by the pace of its latest verdicts, and has at most three under way. | In the simulator, 16 of 40 pairs of writes at a quiet gateway are in different epochs, where 27 were. A story of a distant gateway passed without the change too, so slow staging has no test. At true size, two gateways' batches were then 59 ms apart. It doubles the slices where gateways had been in every second one. |
 | A caller waits only for helpers that have begun, and a group needs 1 MiB for any. | At true size the groups no longer used helpers. |
 | From version 10, about 560 edits make two chunks, and 850 three. | With 13 groups on one thread, `edit_cost` took 26.0 µs in the partitions for two chunks, and 24.4 for one, in one run each. |
 | The pause is drawn out to 115 ms less the transit, not 140. | Reasoned: an edit took a fifth to a third longer than the two together. |

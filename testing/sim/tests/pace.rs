@@ -1,9 +1,9 @@
 //! How often epochs are sealed, and how long writes wait for them.
 
 use epochal_model::{Action, Epoch, Expect, Write};
-use epochal_sim::{Condition::SlowNetwork, Shape, Simulation};
+use epochal_sim::{Shape, Simulation};
 use futures::future::{join, join_all};
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
@@ -84,26 +84,6 @@ fn a_write_that_leaves_between_epochs_does_not_make_the_next_miss_one() {
         let parted = pairs.iter().filter(|epochs| epochs[0] != epochs[1]).count() as u32;
         // It still does if it leaves just in time for an epoch itself.
         assert!(parted <= PAIRS / 2, "{parted} of {PAIRS} pairs were in different epochs");
-    });
-}
-
-/// Staging and proposing take this gateway longer than a pause.
-#[test]
-fn a_distant_gateway_has_a_batch_in_nearly_every_epoch() {
-    const DISTANT_GATEWAY: usize = 17;
-    let zone = format!("gcd{}", " t".repeat(16));
-    Simulation::run(0, Shape::new([&zone; 3].map(String::as_str)).with_sets(1), async |simulation| {
-        let slow = simulation.cluster.impose(&[DISTANT_GATEWAY], &[SlowNetwork(Duration::from_millis(20))]);
-        let write_steadily = |gateway| {
-            join_all((0..500).map(move |number| async move {
-                sleep(SECOND * number / 100).await;
-                simulation.client().write(gateway).await.unwrap()
-            }))
-        };
-        let (near, distant) = join(write_steadily(GATEWAY), write_steadily(DISTANT_GATEWAY)).await;
-        let [near, distant] = [near, distant].map(|epochs| BTreeSet::from_iter(epochs).len());
-        assert!(distant > near * 4 / 5, "it wrote in {distant} epochs, and another in {near}");
-        simulation.cluster.lift(slow);
     });
 }
 
