@@ -1,6 +1,7 @@
 # A core for each worker
 
 > **In short.** Where a machine's nodes have no more workers than it has cores, `epochal cluster` pins each worker to its own. Near the capacity of twelve nodes, that took the p99 from 256 ms to 31, with 2.4 fewer cores.
+> **Through the launcher the gain was much smaller, and 17,000 a second missed the limits with it and without.**
 
 **The problem.** Twelve nodes on 32 cores [never used more than 25](a-full-machine.md), while 14 to 30 workers waited for one. More workers, fewer workers and preemption had all been tried.
 
@@ -26,6 +27,19 @@ On the rig's machines of 2 and 3 cores, each with one node, beside idle merges a
 
 At 400 million listings and the peak, on hosts that took an eighth of the cores, the variants took six turns of 10 s each. The medians of their p50 and p99 were 50 and 400 ms with free workers, 40 and 300 with pinned ones,
 and 39 and 265 if those could also preempt, for the same CPU. **That is likely, and not shown:** the turns had the period of the checkpoints, and a repeat in another order was spoilt by its load machine.
+
+## As the launcher does it
+
+These ran on the `perf` build of these changes, at 10 million listings on 32 cores. The cluster was restarted for each run, which had 6 s of warm-up and 12 s of traffic. The two sides took turns. Only 10 answers, at 19,000, were compared with the oracle, and were right.
+
+| Searches a second | Workers of a node | Search p99, ms | Edit p99, ms | Failed searches | The nodes' cores |
+| --: | --- | --- | --- | --- | --- |
+| 17,000 | 3, free | 1,591; 244; 226 | 294; 181; 172 | 34,683; 7,175; 3,422 | 28.2; 25.6; 25.8 |
+| 17,000 | 2, pinned | 152; 235; 136 | 115; 164; 189 | 1,911; 12,274; 501 | 24.6; 25.1; 25.0 |
+| 19,000 | 2, pinned | 289 | 162 | 28,671 | 26.8 |
+| 25,000 | 2, pinned | 1,305 | 285 | 134,923 | 26.4 |
+
+So the peak is far off on this build. The first run met the load's merges. Why these runs are so much worse than the trial is not known: they had a higher rate, cold caches, and the day's other changes.
 
 ## The choice
 
