@@ -48,3 +48,10 @@ The first snapshot took 27 to 31 s in all six, which was not looked into. Seller
 
 One run of `follow 50000 1000 20`, with two cores for each cluster: a write was seen at the follower after 1.26 s at the median, and 1.84 s at the p99.
 The switch and its return each paused a writer for 0.85 s, and applied no retry twice. A forced promotion took 0.7 s.
+
+## Deletes from before the snapshot
+
+A snapshot has no tombstones, so a follower that was promoted at once let a late external version bring a deleted document back. A planned promotion is now refused until the follower has replayed ten minutes beyond its snapshot, by the source's times.
+The stories and the drill switch within seconds, so they give `forget_deletes`, and are otherwise unchanged.
+
+That is a refusal, and not the cure. The check is made when the order is given, so it misses a reload after that, and it does not know of a longer `index.gc_deletes`. The cure is a snapshot that lists its tombstones, which the live reindex's scan can already read.

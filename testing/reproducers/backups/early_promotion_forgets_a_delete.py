@@ -2,9 +2,9 @@
 """After a planned promotion, a late write with an external version brings back a document that was deleted seconds before the follower began.
 
 Promised (8; API.md): a `_version` carries on across a delete for at least 10 minutes, and a planned promotion loses nothing.
-docs/disaster-recovery.md admits this, and advises to wait ten minutes between following and promoting.
+So such a promotion must keep the version, or be refused and leave the source taking writes.
 
-Cause: a snapshot has no deleted documents' versions, and a promotion does not wait until those have expired.
+Cause: a snapshot has no deleted documents' versions, and a promotion did not wait until those have expired.
 
 Control: the source refuses the same write.
 """
@@ -24,9 +24,13 @@ def body(source):
     follower.up()
     try:
         follower.must("PUT", "/_snapshot/vault", {"type": "fs", "settings": {"location": "vault"}})
-        for words in ["follow", "--repository", "vault"], ["promote"]:
-            done = follower.cli(*words, "--dir", follower.dir)
-            assert done.returncode == 0, done.stderr
+        done = follower.cli("follow", "--repository", "vault", "--dir", follower.dir)
+        assert done.returncode == 0, done.stderr
+        done = follower.cli("promote", "--dir", follower.dir)
+        if done.returncode != 0:
+            assert "forget_deletes" in done.stderr, done.stderr
+            source.must("PUT", "/shop/_doc/2", {"title": "ash"})
+            return False
         return follower.ask(*LATE)[0] != 409 and "the deleted document is back"
     finally:
         follower.kill(*follower.nodes())

@@ -34,7 +34,8 @@ async fn await_sync(source: &Rig<'_>, follower: &Rig<'_>) {
 }
 
 async fn promote(follower: &Rig<'_>, is_forced: bool) -> (u64, bool) {
-    let done = follower.must(&format!("POST {REPLICATION}/_stop"), json!({"force": is_forced})).await;
+    let order = json!({"force": is_forced, "forget_deletes": true});
+    let done = follower.must(&format!("POST {REPLICATION}/_stop"), order).await;
     assert_eq!(status(follower).await["promoted"], json!({"epoch": done["epoch"], "lossless": done["lossless"]}));
     (done["epoch"].as_u64().unwrap(), done["lossless"] == true)
 }
@@ -404,8 +405,8 @@ fn a_forced_promotion_keeps_just_the_epoch_that_it_names_and_fences_the_source_o
                     sleep(SECOND * source.below(3000) as u32 / 1000).await;
                     source.bucket.cut_off_all(source.cluster.shape.nodes());
                     sleep(3 * SECOND).await;
-                    let (answered, _) =
-                        try_once(follower, &format!("POST {REPLICATION}/_stop?timeout=10s"), None, "").await;
+                    let stop = format!("POST {REPLICATION}/_stop?timeout=10s");
+                    let (answered, _) = try_once(follower, &stop, None, r#"{"forget_deletes":true}"#).await;
                     assert!(answered == 500 && status(follower).await["status"] == "PROMOTING");
                     let promoted = follower.under_faults(promote(follower, true)).await;
                     sellers.must_stop.set(true);
@@ -511,6 +512,28 @@ fn a_follower_refuses_writes_and_reads_that_do_not_allow_for_it_and_pins_its_sou
                 );
                 follower.must("DELETE /_search/point_in_time/_all", "").await;
                 promote(follower, false).await;
+            })
+            .await;
+        lift_fence(source).await;
+    });
+}
+
+#[test]
+fn a_planned_promotion_is_refused_until_the_deletes_before_the_snapshot_have_lapsed() {
+    for_seeds_within(1800 * SECOND, 1, shape, async |source| {
+        source.load("shop", 3).await;
+        add_hourly_vault(source).await;
+        source
+            .with_successor(async |follower| {
+                let stop = format!("POST {REPLICATION}/_stop");
+                follow(follower, json!({})).await;
+                await_sync(source, follower).await;
+                for wait in [500, 120] {
+                    let refused = refusal(follower, &stop, "").await;
+                    assert!(refused.starts_with("409") && refused.contains("[forget_deletes]"), "{refused}");
+                    sleep(wait * SECOND).await;
+                }
+                assert_eq!(follower.must(&stop, "").await["lossless"], true);
             })
             .await;
         lift_fence(source).await;

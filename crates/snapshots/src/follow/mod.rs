@@ -72,6 +72,8 @@ pub struct Progress {
     /// The source's number, and what it has last loaded from.
     source: u64,
     beacon: Beacon,
+    /// When that snapshot was taken, once it has been read.
+    snapshot_time: Option<Time>,
     /// See [`Plan::offset`].
     offset: u32,
     /// The epoch that the next segment follows.
@@ -149,6 +151,7 @@ impl Job for Follow {
             repository,
             source,
             beacon,
+            snapshot_time: None,
             offset,
             after,
             phase: Phase::Beginning,
@@ -233,6 +236,7 @@ impl Job for Follow {
         json!({
             "phase": phase,
             "source": format!("{:016x}", progress.source),
+            "snapshot_time_in_millis": progress.snapshot_time,
             "total": progress.total,
             "created": progress.documents,
             "changes": progress.changes,
@@ -260,6 +264,7 @@ impl Progress {
         self.offset = following(step).await?.last_index;
         (self.after, self.beacon, self.phase) = (beacon.after, beacon, Phase::Loading(Default::default(), None));
         (self.blueprint, self.has_last, self.total, self.documents, self.error) = Default::default();
+        self.snapshot_time = None;
         Ok(())
     }
 
@@ -387,6 +392,7 @@ impl Opened {
         mapped: Option<(usize, usize)>,
     ) -> Result<()> {
         let manifest = self.manifest(&progress.beacon).await?;
+        progress.snapshot_time = Some(manifest.head.started);
         let first = self.first_segment(&progress.beacon).await?;
         let plan = self.plan(&first, progress.offset).await?;
         let kept = manifest.indexes.iter().filter(|(id, _)| plan.destination(**id).is_some());
