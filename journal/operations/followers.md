@@ -1,7 +1,7 @@
 # A follower is a restore that never ends
 
 > **In short.** A second cluster replays the continuous backup, and its clients read only pinned epochs that equal one of the source's. One object in the bucket fences the source.
-> A restore was slow because it had little under way, and let even that drain. [The guide](../../docs/disaster-recovery.md) says what holds.
+> A restore is now as fast as a load on four cores, but not on sixteen, and the lag misses its target at 60,000 edits a second. [The guide](../../docs/disaster-recovery.md) says what holds.
 
 ## Choices
 
@@ -48,6 +48,17 @@ The first snapshot took 27 to 31 s in all six, which was not looked into. Seller
 
 One run of `follow 50000 1000 20`, with two cores for each cluster: a write was seen at the follower after 1.26 s at the median, and 1.84 s at the p99.
 The switch and its return each paused a writer for 0.85 s, and applied no retry twice. A forced promotion took 0.7 s.
+
+**On 32 cores, 16 for each cluster, both targets were missed.** One run of `follow 2000000 60000 45`, with `--memory 10G`:
+
+| | Measured | Target |
+| --- | --- | --- |
+| The lag at 60,000 edits a second, for 45 s | 4.6 s at the median, and 8.1 s at the p99 | A p99 of 3 s, for ten minutes |
+| From `epochal follow` to its end, over the load's time | 22.9 s over 12.1 s, or 1.9 | 1.25, for a restore of ten million |
+| The pause of a planned switch | 0.78 s, with no retry applied twice | 10 s |
+
+That run was stopped before the switch's return, and one of `restore 2000000` before it gave a figure, each by a time limit of a few minutes. So the replay's highest rate is not known, nor whether the lag levels off.
+Neither was profiled. One suspect is that a job's writes all pass one thread of one gateway, where a load has three gateways. Another is that the replay has only 64 batches under way, and drains for each sync point.
 
 ## Deletes from before the snapshot
 
