@@ -64,7 +64,7 @@ These were made after the trials, and **were not timed alone on a cluster.**
 | A caller waits only for helpers that have begun, and a group needs 1 MiB for any. | At true size the groups no longer used helpers. |
 | From version 10, about 560 edits make two chunks, and 850 three. | With 13 groups on one thread, `edit_cost` took 26.0 µs in the partitions for two chunks, and 24.4 for one, in one run each. |
 | The pause is drawn out to 115 ms less the transit, not 140. | Reasoned: an edit took a fifth to a third longer than the two together. |
-| Writes may take up to 2 s where refusing them has halved their rate, if that raises it again. | Two gateways on starved hosts refused 70% for a quarter of an hour. In the unit test, writes of 600 ms had 77% refused, and now none. |
+| Writes may take up to 2 s where refusing them has halved their rate, if that raises it again. | Two gateways on starved hosts refused 70% for a quarter of an hour. In the unit test, writes of 600 ms had 77% refused, and then none. **It was taken out again,** since it let a flood of writes in on slow disks: `the_backup_keeps_up_while_its_gateway_turns_writes_away` saw 9,304 refusals in place of 35,726. [The patch](patient-admission.patch) has it, with its tests. |
 
 ## At true size again
 

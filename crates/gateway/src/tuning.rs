@@ -24,10 +24,6 @@ pub mod backlog {
     pub const SURGING: f64 = 1.25;
     pub const RATE_MEMORY: Duration = Duration::from_secs(1);
     pub const RECOVERY: Duration = Duration::from_secs(1);
-    /// Writes that are slow however few they are may take so many times their target, if within a trial that raises their rate so much.
-    pub const PATIENCE: u32 = 4;
-    pub const TRIAL_OF_PATIENCE: Duration = Duration::from_secs(3);
-    pub const GAIN_BY_PATIENCE: f64 = 1.3;
     /// So few requests at a gateway are never an overload, however slow they are.
     pub const MIN_LIMIT: usize = 64;
 }

@@ -9,13 +9,9 @@
 //! A read's refusal counts for that only while the backlog is at least half full on average. Clients leave a gateway that refuses them, and
 //! all go to the next. Their bursts would otherwise keep every gateway refusing for ever, though each is idle most of the time.
 //! The limit for writes is half a second's worth, which has room for such bursts.
-//!
-//! Writes may take longer than that for reasons in which their number has no part, as on a gateway that has lost half of its cores. Then
-//! each refusal lowers the rate, and so the limit, until nearly all are refused. So refusing must be [seen to help](Patience).
 
 use crate::tuning::backlog::{
-    DRAINING, GAIN_BY_PATIENCE, MAX_WORK, MILD, MIN_LIMIT, PATIENCE, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD,
-    SHORT_RUN, SURGING, TRIAL_OF_PATIENCE,
+    DRAINING, MAX_WORK, MILD, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
 };
 use std::time::Duration;
 
@@ -41,21 +37,6 @@ pub(crate) struct Backlog {
     /// Likewise during the first period above the limit.
     first_look: usize,
     shedding_until: Duration,
-    patience: Patience,
-}
-
-/// Whether writes may take several times their target. That is tried once their rate has halved during an overload, and is kept if
-/// the rate then rises. If they were waiting for each other, it does not.
-#[derive(Clone, Copy)]
-enum Patience {
-    Needless,
-    /// With the rate that is not to halve.
-    Untried(f64),
-    Trying {
-        rate: f64,
-        until: Duration,
-    },
-    Proven,
 }
 
 struct Period {
@@ -79,7 +60,6 @@ impl Backlog {
             last_look: 0,
             first_look: 0,
             shedding_until: Duration::ZERO,
-            patience: Patience::Needless,
         }
     }
 
@@ -174,24 +154,6 @@ impl Backlog {
             }
             self.last_look = period.min_in_hand;
         }
-        if self.may_surge {
-            self.revise_patience(period, now);
-        }
-    }
-
-    fn revise_patience(&mut self, period: &Period, now: Duration) {
-        let (rate, is_shedding) = (self.finished_per_second, self.is_shedding(now));
-        self.patience = match self.patience {
-            Patience::Trying { until, .. } if now < until => self.patience,
-            Patience::Trying { rate: before, .. } if rate > GAIN_BY_PATIENCE * before => Patience::Proven,
-            Patience::Trying { .. } => Patience::Untried(rate),
-            _ if !is_shedding && period.min_in_hand <= self.limit_for(self.target) => Patience::Needless,
-            Patience::Needless if is_shedding => Patience::Untried(rate),
-            Patience::Untried(before) if rate < before / 2.0 => {
-                Patience::Trying { rate, until: now + TRIAL_OF_PATIENCE }
-            }
-            other => other,
-        };
     }
 
     fn is_surging(&self, in_hand: usize) -> bool {
@@ -200,52 +162,8 @@ impl Backlog {
     }
 
     fn limit(&self) -> usize {
-        let is_patient = matches!(self.patience, Patience::Trying { .. } | Patience::Proven);
-        self.limit_for(if is_patient { PATIENCE * self.target } else { self.target })
+        self.min_limit.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
     }
-
-    fn limit_for(&self, target: Duration) -> usize {
-        self.min_limit.max((self.finished_per_second * target.as_secs_f64()) as usize)
-    }
-}
-
-/// Sends 200 writes a second to one of 36 gateways for a minute. `due` is given the millisecond at which a write comes and that at
-/// which the last one is finished, and gives its own. The result is how many of the last 30 s are refused, and their longest time.
-#[cfg(test)]
-fn minute_of_writes(due: fn(u32, u32) -> u32) -> (u32, u32) {
-    let milli = Duration::from_millis(1);
-    let mut backlog = Backlog::new(500 * milli, Duration::ZERO).may_surge();
-    backlog.share_among(36);
-    let (mut in_hand, mut refused, mut longest) = (std::collections::VecDeque::new(), 0, 0);
-    for time in (0..60_000).step_by(5) {
-        while in_hand.pop_front_if(|due| *due <= time).is_some() {
-            backlog.finish(time * milli);
-        }
-        if time == 30_000 {
-            (refused, longest) = (0, 0);
-        }
-        if backlog.refuses(time * milli) {
-            refused += 1;
-            continue;
-        }
-        backlog.enter();
-        let due = due(time, in_hand.back().copied().unwrap_or(0));
-        in_hand.push_back(due);
-        longest = longest.max(due - time);
-    }
-    (refused, longest)
-}
-
-#[test]
-fn writes_that_are_slow_however_few_they_are_do_not_stay_refused() {
-    assert_eq!(minute_of_writes(|time, _| time + if time < 5000 { 200 } else { 600 }), (0, 600));
-    assert_eq!(minute_of_writes(|time, _| time + if time < 5000 { 200 } else { 1200 }), (0, 1200));
-}
-
-#[test]
-fn writes_that_wait_for_each_other_are_kept_to_their_target_though_their_rate_falls() {
-    let (refused, longest) = minute_of_writes(|time, last| time.max(last) + if time < 10_000 { 6 } else { 15 });
-    assert!((3900..4100).contains(&refused) && longest < 600, "{refused} were refused, and one took {longest} ms");
 }
 
 #[test]
