@@ -113,3 +113,8 @@ In a later run at 20,000, a partition applied an epoch in 11 ms at the median an
 - **That shorter epochs were the cure.** Halving the pause took a tenth off the median, and nothing off the p99.
 - **That 54 nodes could share one disk.** The first trials had syncs of up to 0.8 s, and showed nothing.
 - **That a second batch under way would gain nothing,** as [was reasoned before](../request-path/the-pace-of-epochs.md#batches-that-miss-their-epoch). That took a late batch for an accident, and at true size it is the rule.
+
+## What is not shown
+
+The story of overlapping batches counts pairs of writes that land in different epochs. It had 27 of 40 without the overlap, and 16 with it, after its limit had been raised from a third to a half.
+Beside the other changes of that day it has 21, and fails. The cause is not traced. Its limit and its seed are unchanged since, and it is marked as expected to fail. So the overlap's gain is not shown, and it is a candidate for deletion.
