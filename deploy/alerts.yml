@@ -43,7 +43,7 @@ groups:
         expr: max by (job, node) (increase(epochal_node_damage_found[1h])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} has found a damaged file. It mends itself, but its disk may be failing."
+          summary: "{{ $labels.node }} has found a damaged file. It repairs itself, but its disk may be failing."
 
       - alert: EpochalShortOfMemory
         expr: max by (job, node) (epochal_node_short_of_memory) == 1

@@ -191,7 +191,7 @@ def switch(source: Cluster, follower: Cluster, *flags: str) -> tuple[float, bool
         counting = pool.submit(count)
         time.sleep(3)
         try:
-            run(f"{BIN}/epochal", "promote", "--forget-deletes", "--url", follower.urls, *flags)
+            run(f"{BIN}/epochal", "promote", "--url", follower.urls, *flags)
             time.sleep(1)
         finally:
             is_over.set()

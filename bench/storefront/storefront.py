@@ -42,6 +42,12 @@ class Timed(Server):
     def cpu(self):
         return time.clock_gettime(self.clock)
 
+    def wait_for_reissues(self) -> None:
+        """Epochal moves common terms after a load, for minutes and at half a core. OpenSearch has no such status."""
+        self.connection.close()
+        while any(term["reissuing"] for term in self.send("GET", "/_epochal/status").get("split_terms", [])):
+            time.sleep(1)
+
     def wait_until_idle(self, seconds):
         """Returns the CPU time that it took while it had nothing to do."""
         wasted = 0
@@ -101,6 +107,7 @@ def load(server, catalogue, settings, fields=MAPPING, aliases=ALIASES):
     for body in in_a_second_segment:
         send_bulk(server, body)
     server.send("POST", "/listings/_refresh")
+    server.wait_for_reissues()
     server.wait_until_idle(15)
     print(f"loaded {catalogue.size} products into {server.prefix}listings with {server.cpu() - before:.0f} s of CPU", file=sys.stderr)
 
@@ -177,6 +184,9 @@ def main():
         for name in filter(lambda name: name not in WRITES, names):
             measure(servers_of(name), requests_of(name, catalogue, f"warm-up {options.seed} {round}"), options, False)
 
+    # Searches may have made a term hot.
+    servers[0].wait_for_reissues()
+    servers[1].connection.close()
     rows, differences = [], 0
     for name in names:
         if name in WRITES:

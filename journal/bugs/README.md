@@ -569,6 +569,7 @@ One file for each bug, as above.
 - [A long parameter of a search was a string](v10-a-long-parameter-was-a-string.md)
 - [A search box with many synonyms was not restored](v9-a-search-box-with-many-synonyms-was-not-restored.md)
 - [A shorter synonym left a gap among shingles](v9-a-shorter-synonym-left-a-gap-among-shingles.md)
+- [An unfinished phrase missed a text that ends in a synonym](v10-an-unfinished-phrase-missed-a-last-synonym.md)
 - [A phrase of shingles mixed its readings](v9-a-phrase-of-shingles-mixed-its-readings.md)
 - [A prefix with two stop words missed the end of a text](v8-a-prefix-with-two-stop-words-missed-the-end.md)
 - [A synonym that ends in a stop word is dropped](v8-a-synonym-that-ends-in-a-stop-word-is-dropped.md)
@@ -607,4 +608,9 @@ One file for each bug, as above.
 - [What tenures and moving back broke](v9-what-tenures-broke.md)
 - [A restore renamed by other rules than Java's](v10-a-restore-renamed-by-other-rules.md)
 - [Every user could read a backup](v10-every-user-could-read-a-backup.md)
+- [A snapshot forgot its deletes, so a promoted follower revived documents](v10-a-snapshot-forgot-its-deletes.md)
+- [A strict mapping stopped a follower for good](v10-a-strict-mapping-stopped-a-follower.md)
+- [Two members split the vote, and writes stood for a second more](v10-two-members-split-the-vote.md)
+- [Two unsteady tests were bugs of the program](v10-two-unsteady-tests-were-bugs.md)
+- [A thawed gateway said that it was ready](v10-a-thawed-gateway-said-that-it-was-ready.md)
 - [Synonyms beside stop words](v10-synonyms-beside-stop-words.md)

@@ -2,6 +2,7 @@
 
 [Vectors in one cell](vectors.md) suited a few hundred thousand. The question was how to divide ten million with no step of training, while a search's candidates follow from its request and its epoch alone.
 [The guide](../../docs/vectors.md) has the contract, and [the internals](../../docs/internals/searching.md#vectors) the design.
+[A later entry](what-a-knn-costs.md) explains the miss at ten million, and changes the rule for small categories.
 
 ## Where it lives
 

@@ -62,7 +62,4 @@ Neither was profiled. One suspect is that a job's writes all pass one thread of 
 
 ## Deletes from before the snapshot
 
-A snapshot has no tombstones, so a follower that was promoted at once let a late external version bring a deleted document back. A planned promotion is now refused until the follower has replayed ten minutes beyond its snapshot, by the source's times.
-The stories and the drill switch within seconds, so they give `forget_deletes`, and are otherwise unchanged.
-
-That is a refusal, and not the cure. The check is made when the order is given, so it misses a reload after that, and it does not know of a longer `index.gc_deletes`. The cure is a snapshot that lists its tombstones, which the live reindex's scan can already read.
+At first a snapshot had no tombstones, so a promoted follower let a late external version bring a deleted document back. [Its own entry](../bugs/v10-a-snapshot-forgot-its-deletes.md) has the refusal that was tried, and the cure.

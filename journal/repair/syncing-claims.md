@@ -48,7 +48,7 @@ The file is made at a member's first claim. Btrfs and ZFS need room to overwrite
 
 No message has changed. A claim is above whatever number the seat had, be that a time or not, and version 9 does the same. It ignores the file. A member that goes back and returns takes in the lists of both the file and its ballot.
 
-The first landing took each upgraded member for cured at once, since the argument above is about one member's own claims. That was wrong, and an independent test showed it with all clocks right (`upgraded_member_splits_the_cluster.py`).
+The first version of the fix took each upgraded member for cured at once, since the argument above is about one member's own claims. That was wrong, and an independent test showed it with all clocks right (`upgraded_member_splits_the_cluster.py`).
 The claims that version 9 had forgotten are that member's too. They are numbered by the clock, and the new build's first claim, one stride above the ballot's, was below them. So the upgrade itself could split a cluster. The model has no members of two builds.
 
 | The floor of a claim | Verdict |

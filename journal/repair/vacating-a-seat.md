@@ -84,6 +84,11 @@ A member without a vote now counts as heard only if it has also answered a call 
 A crash within 3 s of a zone's silence [cannot be cured](../bugs/c18-a-restart-while-a-zone-is-down.md) by three disks. But SIGTERM need not stop a member at once. It first calls both peers, and waits for up to 4 s until a silent one's seat is vacant, or a returning one has its vote
 (`planned_restart_just_after_a_zone_falls_silent.py`). An ordinary stop takes one round trip more.
 
+At first it waited only while it knew a leader. But a silent leader is followed by an election, and a member that looked during that stopped at once. With the leader frozen, that brought the cluster down in 2 of 20 tries.
+It now waits whenever it takes part (`planned_restart_during_an_election.py`). In one more try the successor froze just as the lead was handed to it, so a leader whose hand-over fails looks at the seats again.
+Of 28 such tries on crowded cores, 27 then served within 5 s. The last had waited for the vacancy, and was not watched for longer. In 30 more of its kind all came back, the slowest after 5.4 s.
+A zone that falls silent after the last look still meets a member that is gone, as it would meet a crash.
+
 ## Checks
 
 The crate's random faults run a second time with seats vacated after 600 ms, and with faults aimed at the moments when a seat goes and comes back. Their 30 seeds had 111 recoveries from one peer.

@@ -39,7 +39,7 @@ A profile names functions by their symbols, and is silently ignored where those 
 - A private function's name includes its unit, and a crate's 16 units are numbered by size, which any edit may change. So a crate is one unit.
 - A function that has changed is compiled as if there were no profile. So is one in which nothing ran 5,000 times, which also leaves the file a third of its size.
 
-`tools/pgo` trains on the storefront's catalogue with all of its kinds, and on four of the referee's workloads, with a seed of its own. **So the gain was measured on traffic like that of the training.** Other traffic may gain less,
+`tools/pgo` trains on the storefront's catalogue with all of its kinds, on five of the referee's workloads, and on vectors, with a seed of its own. Descriptions and vectors were added later, and their gain was not timed. **So the gain was measured on traffic like that of the training.** Other traffic may gain less,
 and a branch that the training never took, in a function that it did run, is inlined less than before. Lean segments are such a case, and were not timed.
 
 ## Compiling the search once

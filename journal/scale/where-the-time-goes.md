@@ -71,7 +71,7 @@ The hosts took 28 cores on average, where they had taken 6 in [the last run](the
 ## A hard case: a slow gateway refuses most edits for good
 
 3.8% of the edits failed, and before the faults nine in ten of those at two gateways. Their hosts took half of their cores, and they refused 70% of their edits throughout.
-A gateway lets in as many writes as it finishes in 500 ms. Once each takes longer than that for another reason than its backlog, every refusal lowers the rate, and so the limit, down to its least.
+A gateway lets in as many writes as it finishes in 500 ms. Once each takes longer than that for another reason than its backlog, every refusal lowers the rate, and so the limit, down to its least. [It has since been cured](../overload/refusing-only-where-it-helps.md) up to a second.
 
 ## Two trials, on the same data
 

@@ -1,6 +1,7 @@
 # A shop's dearest kinds of request
 
 > **In short.** Phrases, scripts, typos, facets and nearest-first each lost a cause of their cost, with no change to any format. [The aim of half OpenSearch's CPU is still missed](../../results/storefront.md).
+> [A later entry](cliffs-of-a-shop.md) goes on from here.
 
 **The problem.** At a million products, seven of [a shop's kinds of request](../../bench/storefront/README.md) took over 1.5 times OpenSearch's CPU. We profiled the worst, cured what led, and went on.
 
@@ -32,7 +33,7 @@ The figures are CPU for a request at a million products, in ms, with the same re
 ## Wrong turns
 
 **A wrong answer was on `main` for half an hour.** A phrase's frequency travels as the bits of an `f32`, and Rust's empty sum is -0.0. So a phrase with a slop matched short texts that only had its words.
-The naive evaluator has no slop, and only the differential test saw it, which had not been run before landing. An API test now covers it.
+The naive evaluator has no slop, and only the differential test saw it, which had not been run before the change was merged. An API test now covers it.
 
 **A second one passed 20,000 random searches and every comparison of the benchmark,** and a tester found it. To spare probes, a decided match's words were given the frequency 1. Beside another phrase or an unprobed word,
 that 1 then bounded the phrase's score, and texts that had the phrase twice were lost from the page. The recorded runs are from before its fix.

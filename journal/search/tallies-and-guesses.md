@@ -2,6 +2,8 @@
 
 > **In short.** Together with [better prefetches](misses-at-true-size.md), these changes take 14% off a search at the mean and 15% at the p99, where half was needed. The cost is spread over
 > thousands of cache misses of many kinds. A shop's searches are another matter: nine tenths of their cost was typos.
+>
+> **Since then.** A tally is of [one stretch of a list](long-lists.md).
 
 [The results](../../results/a-group-at-400-million.md) have the method. **No change was timed by itself.** The crowded machine varied by a fifth, and the one quiet run was cut short by a time limit
 that we had set too low, before it came to them. So the table has counts, and the classes that a change should touch, of which all gained 6 to 15% from the rest.

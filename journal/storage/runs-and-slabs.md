@@ -105,7 +105,18 @@ All 400 answers that were checked were exact. But **the peak was 9.8% over the m
 The same at a tenth of the size, with the least sizes of jobs shrunk alike, showed each job. The peak was one merge of rows, of a segment that the load had left, and that was a fifteenth of the group. No segment was ever split, so it needed
 that room at every rewrite. The segments of version 9 would have done the same. The model had them too, but only sixteen equal ones. Such a segment is now cut into pieces the first time.
 The next largest share was the slabs that sweeps had partly passed, with up to 3.8%, so there are now 256 slabs to a store and not 160.
-With both, that small run's peak fell from 5.7% over the mean to **4.3%, which still misses the aim.** It had 35 segments of rows for 23, whose cost to searches was not timed. The run at 40 million was not repeated.
+With both, that small run's peak fell from 5.7% over the mean to **4.3%, which still misses the aim.** It had 35 segments of rows for 23, whose cost to searches was not timed.
+
+The run at 40 million was then repeated once, on `1578a5ae` in its `perf` build. It took 56 minutes of two shared cores, with its files in memory, so its times say little. **The peak was 3.3% over the mean, which misses the aim by a little.**
+
+| In the second half | `c619ccb6` | `1578a5ae` | The aim |
+| --- | --: | --: | --: |
+| Versions merged for an edit: lists, rows | 3.7, 2.9 | 3.43, 2.86 | 5.5 |
+| The peak over the mean | 9.8% | **3.3%** | 3% |
+| Parts for a term | 6.8 | 8.0 | |
+| Answers that were exact, of 400 | 400 | 400 | |
+
+The group had 1,825 MB, with 15.1% of garbage and 33 segments, and merges wrote 1,785 bytes for an edit. An edit took the groups 92 µs, of which 36 were for applying, 22 for flushes and 34 for merges, and the indexer 19.
 
 At 400 million, where a machine's memory was 1.3 times its group, a pin of five minutes was closed without the burst of refused edits. But the 54 nodes had 5,000 major faults a second for 30 s, and then 300 to 1,900, and their merges took 16 cores
 for the nine minutes that were left. That build still [saved all dead rows at each commit](what-a-commit-costs.md).

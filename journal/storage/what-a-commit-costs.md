@@ -38,3 +38,6 @@ To copy the records' bits was the first plan. But that needs the same layout in 
 
 **Nothing here was timed on quiet cores, or at the true size.** A test with 60,000 rows shows that commits write under a third as much. In the profile above, writing rows took 6.5 times as long as finding which postings are alive, which has not changed.
 In one at 4 million listings it now takes 1.4 times as long. Side by side, once, `search_cost --listings 3000000 --dead-one-in 6 --edits 1000000 --edit-rate 600 --tight` had merges take 38.7 µs an edit for 41.9, though the two did not make the same merges.
+
+Later the directory of the run at 40 million was polled every 10 ms for five minutes of its edits, on `1578a5ae`. Its 141 commits wrote 48 MB of manifests, none over 0.74 MB, and 46 MB in seven files of dead rows.
+That is **0.67 MB for a commit, where it was 6.9,** and a tenth of all that the store wrote. By proportion a commit takes about 6 MB at 400 million, where it took 45.

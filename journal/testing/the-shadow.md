@@ -27,7 +27,7 @@ The check of promises has an oracle in Python, which is too slow for the 100,000
 | Other | During an upgrade, the keyed retry of any bulk differed from its first answer by a new field. | The check of promises, after a client had broken on that field | Fixed for bulks of up to 10 MB |
 | Other | A damaged replica of another history lent its log unchecked. | By reading | Fixed |
 
-**Both of the shadow's finds lay between two changes that had landed minutes apart.** So run it after each landing, and not only before a release.
+**Both of the shadow's finds lay between two changes that were merged minutes apart.** So run it after each large change, and not only before a release.
 
 ## The runs
 

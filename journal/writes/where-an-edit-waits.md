@@ -60,11 +60,11 @@ These were made after the trials, and **were not timed alone on a cluster.**
 
 | Change | Evidence |
 | --- | --- |
-| A gateway's next batch leaves when it is due, though the last is not sealed. It goes by the pace of its latest verdicts, and has at most three under way. | In the simulator, 16 of 40 pairs of writes at a quiet gateway are in different epochs, where 27 were. A story of a distant gateway passed without the change too, so slow staging has no test. At true size, two gateways' batches were then 59 ms apart. It doubles the slices where gateways had been in every second one. |
+| A gateway's next batch leaves when it is due, though the last is not sealed. It goes by the pace of its latest verdicts, and has at most three under way. | In the simulator, 16 of 40 pairs of writes at a quiet gateway are in different epochs, where 27 were. [Later stories](#what-overlapping-batches-gain) show more. At true size, two gateways' batches were then 59 ms apart. It doubles the slices where gateways had been in every second one. |
 | A caller waits only for helpers that have begun, and a group needs 1 MiB for any. | At true size the groups no longer used helpers. |
 | From version 10, about 560 edits make two chunks, and 850 three. | With 13 groups on one thread, `edit_cost` took 26.0 µs in the partitions for two chunks, and 24.4 for one, in one run each. |
 | The pause is drawn out to 115 ms less the transit, not 140. | Reasoned: an edit took a fifth to a third longer than the two together. |
-| Writes may take up to 2 s where refusing them has halved their rate, if that raises it again. | Two gateways on starved hosts refused 70% for a quarter of an hour. In the unit test, writes of 600 ms had 77% refused, and then none. **It was taken out again,** since it let a flood of writes in on slow disks: `the_backup_keeps_up_while_its_gateway_turns_writes_away` saw 9,304 refusals in place of 35,726. [The patch](patient-admission.patch) has it, with its tests. |
+| Writes may take up to 2 s where refusing them has halved their rate, if that raises it again. | Two gateways on starved hosts refused 70% for a quarter of an hour. In the unit test, writes of 600 ms had 77% refused, and then none. **It was taken out again,** since it let a flood of writes in on slow disks: `the_backup_keeps_up_while_its_gateway_turns_writes_away` saw 9,304 refusals in place of 35,726. [Another rule](../overload/refusing-only-where-it-helps.md) has taken its place. |
 
 ## At true size again
 
@@ -103,6 +103,18 @@ Among 96 small term nodes with a relay, each took 0.5 ms and 5.7 changes of thre
 | The members move to the document machines | At the peak an epoch took 26 ms to commit, against 12 without searches, since they wait behind steps. It needs a run at true size. |
 | Words in feeds lose the bytes that name their field | About an eighth of the feeds, but every reader of a memtable's texts would have to put them back. |
 
+### A second look, which found nothing large
+
+These are single profiles of `1578a5ae` on crowded cores. No change came of them.
+
+| Profile | What it showed |
+| --- | --- |
+| `edit_cost 300000 1200000 --editing 3400 --groups 13`, with stacks | 64 µs. Editing has 39%, applying 23% and flushes 32%. Half of those is numbering words, in a table so young that many words are new. |
+| One real node with 600,000 listings and 8,000 edits a second, with free syncs | About 130 µs an edit, with HTTP and the coordinator. Workers have half, jobs a quarter and merges a quarter. No function but `memmove` has over 3.5%. |
+
+**A false lead:** 15% of the first was page faults, over half of that in compacting memory for huge pages. But `edit_cost` gives freed pages back unless it is told not to, and a node keeps them.
+What is left to gain is in doing less: an edit that changes a price still gives every term of its listing a new posting, which is applied, flushed and merged three or four times.
+
 ## After a load
 
 This was not cured, and hardly measured. On twelve nodes with 10 million listings, the disk wrote 270 to 410 MB a second for the whole minute after a load, and at 16,000 searches a second that machine had no core to spare.
@@ -114,7 +126,19 @@ In a later run at 20,000, a partition applied an epoch in 11 ms at the median an
 - **That 54 nodes could share one disk.** The first trials had syncs of up to 0.8 s, and showed nothing.
 - **That a second batch under way would gain nothing,** as [was reasoned before](../request-path/the-pace-of-epochs.md#batches-that-miss-their-epoch). That took a late batch for an accident, and at true size it is the rule.
 
-## What is not shown
+## What overlapping batches gain
 
-The story of overlapping batches counts pairs of writes that land in different epochs. It had 27 of 40 without the overlap, and 16 with it, after its limit had been raised from a third to a half.
-Beside the other changes of that day it has 21, and fails. The cause is not traced. Its limit and its seed are unchanged since, and it is marked as expected to fail. So the overlap's gain is not shown, and it is a candidate for deletion.
+Their story counts the pairs of writes at a quiet gateway that land in different epochs. Its limit was once raised from a third to a half, and it then failed all the same.
+
+A trace showed why. The second write left twice one staging before the seal, which was 2 to 4 ms. That is enough for a gateway that the leader waits for, and it waits for no quiet one. So the write missed about every second time.
+Such a batch now leaves sooner by 15% of the time between epochs, and the story has its first limit again. A gateway that always has requests is not affected.
+
+| In the simulator, with epochs of 50 ms | Pairs parted, of 40 | Epochs that a gateway 15 ms away is in, of about 80 | Its median write, ms |
+| --- | --: | --: | --: |
+| No overlap | 27 | 41 | 184 |
+| Overlap | 21 | 80 | 158 |
+| Sooner by 8% | 6 | 80 | 158 |
+| **By 15%** | **5** | **80** | **158** |
+| By 25% | 3 | 80 | 158 |
+
+The last two columns are of a new story, which is the case of the true size. It has a second gateway that keeps the epochs coming. Each row is one seed, and none was timed on real nodes.

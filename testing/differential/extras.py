@@ -107,8 +107,8 @@ class SearchesOfSeveral(ExtraSearches):
         # docs/api.md says what a search of several indexes lacks.
         while re.search("'(collapse|composite|top_hits|extended_stats)'", str(search := super().any_search())):
             pass
-        # To a `min_score`, it is a boost like any other.
-        return search | self.some(0 if "min_score" in str(search) else 0.1, indices_boost=[[{self.prefix + "part-2": 2.5}, {self.prefix + "part-*": 0.5}]])
+        # To a `min_score`, it is a boost like any other. A `wrapper` may hide one.
+        return search | self.some(0 if re.search("min_score|'wrapper'", str(search)) else 0.1, indices_boost=[[{self.prefix + "part-2": 2.5}, {self.prefix + "part-*": 0.5}]])
 
 
 class NestedSearchesOfSeveral(NestedSearches):

@@ -6,7 +6,7 @@ use crate::corpus::{Corpus, DIMENSION, product};
 use crate::truth::{Filter, K, Test, Truth, keep_best};
 use epochal_vectors::{Cell, Codebook, Estimator, MIN_CELL_SIZE, Point, Policy, Region, Rings, Space, Training};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 const SPACE: Space = Space::Cosine;
 /// The codebook is tended after so many listings.
@@ -85,9 +85,19 @@ impl Model<'_> {
             Estimator::new(SPACE, &point),
         );
         let (mut candidates, mut bounds, mut cells, mut count) = (Vec::new(), Vec::new(), 0, 0);
-        while let ring @ [_, ..] = &rings.next(candidates.len() as u64)[..] {
-            count += 1;
-            for &(Cell(cell), cosine) in ring {
+        let matches_in = |members: &Members| members.listings.iter().filter(|it| test.passes(it.1, it.2)).count();
+        let all = matches!(test, Test::Category(_)).then(|| self.cells.iter().map(matches_in).sum::<usize>() as u64);
+        let (if_narrow, mut read) = (all.filter(|&all| all <= Rings::narrow(&self.codebook)), HashSet::new());
+        loop {
+            let mut ring = rings.next(candidates.len() as u64);
+            let is_last = ring.is_empty();
+            if let Some(all) = if_narrow.filter(|_| is_last) {
+                let is_left = |cell: Cell| !read.contains(&cell.0) && matches_in(&self.cells[cell.0 as usize]) > 0;
+                ring = rings.last(all, cells, is_left);
+            }
+            count += usize::from(!ring.is_empty());
+            for (Cell(cell), cosine) in ring {
+                read.insert(cell);
                 let (Members { listings, codes }, before) = (&self.cells[cell as usize], candidates.len());
                 for (&(listing, price, category), code) in
                     listings.iter().zip(codes.chunks(Point::code_bytes(DIMENSION)))
@@ -98,6 +108,9 @@ impl Model<'_> {
                     }
                 }
                 cells += usize::from(candidates.len() > before);
+            }
+            if is_last {
+                break;
             }
         }
         let passing = self.cells.iter().flat_map(|it| &it.listings).filter(|it| test.passes(it.1, it.2));

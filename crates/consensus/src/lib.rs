@@ -29,6 +29,7 @@ mod machine;
 mod recovery;
 mod remains;
 mod replica;
+mod rivals;
 mod seating;
 mod tenure;
 mod tuning;

@@ -22,6 +22,7 @@ use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, SEATING_MARK, S
 use crate::inbox::{Event, Inbox, Proposer};
 use crate::links::Links;
 use crate::machine::{ProposeError, StateMachine};
+use crate::rivals::Rivals;
 use crate::seating::{Contact, Seating};
 use crate::tenure::Tenure;
 use crate::tuning::{
@@ -44,6 +45,7 @@ pub struct Replica<'a, S: StateMachine> {
     /// The tick at which a peer last spoke, or at which this member was last not the leader.
     supported_at: u64,
     last_leader: usize,
+    rivals: Rivals,
     /// As the log ends, and the index from which that holds.
     seating: (Seating, u64),
     /// An entry that the two others must commit by themselves before they suspend a seat. With a disk that hangs, they could not give it back.
@@ -107,6 +109,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             ticks: 0,
             supported_at: 0,
             last_leader: 0,
+            rivals: Rivals::default(),
             seating,
             trial: None,
             is_seating_overruled,
@@ -217,6 +220,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
                 continue;
             }
             self.supported_at = self.ticks;
+            if message.as_ref().is_some_and(|message| !self.rivals.heeds(message)) {
+                continue;
+            }
             if message.is_none_or(|message| self.node.step(message).is_err()) {
                 warn!(peer = envelope.from, "ignoring a Raft message that makes no sense");
             }
@@ -368,6 +374,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     fn dispatch(&mut self, mut ready: Ready) -> io::Result<()> {
         let messages = ready.take_messages().into_iter().chain(ready.take_persisted_messages());
         let (held, free): (Vec<_>, Vec<_>) = messages.partition(vouches_for_disk);
+        free.iter().for_each(|message| self.rivals.note(message));
         self.links.send(&free);
 
         // The ballot goes first, so that no entry is on disk before the term that it belongs to.

@@ -21,8 +21,12 @@ pub(crate) async fn is_of_a_twin(rpc: &Rpc, member: &Peer) -> Option<bool> {
         if is_seed(&met.address) {
             return Some(false);
         }
+        // An unrelated cluster may have the address by now. A twin has our number, and a node that has none yet is of neither.
+        if met.cluster.zip(rpc.cluster()).is_some_and(|(theirs, ours)| theirs != ours) {
+            return Some(false);
+        }
         if met.affiliation.0.is_some() {
-            return Some(!is_ours);
+            return (is_ours || met.cluster.is_some()).then_some(!is_ours);
         }
         let roster = rpc.call(member, &ReadOverview(0)).await.ok()?.roster.filter(|it| it.layout.is_some())?;
         Some(roster.members().filter(|(_, node)| is_seed(&node.address)).count() < majority(seeds.len()))

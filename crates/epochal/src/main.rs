@@ -99,7 +99,8 @@ fn main() -> ExitCode {
 }
 
 /// A node also takes the flags in `EPOCHAL_ONCE`. A pod's arguments are fixed for as long as it lives, but its environment is
-/// read anew at each start, so flags that must not outlive one can be taken back from there.
+/// read anew at each start, so flags that must not outlive one can be taken back from there. It is empty but for such a start.
+/// There is no gain to measure. See journal/operations/founding-once.md.
 fn arguments() -> Vec<OsString> {
     let mut arguments = Vec::from_iter(env::args_os());
     if arguments.get(1).is_some_and(|command| command == "node") {

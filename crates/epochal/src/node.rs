@@ -26,7 +26,9 @@ use tracing_subscriber::EnvFilter;
 /// When a gateway fails, all of its clients connect to the others at once.
 const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The variable that names a folder, by which the nodes of one disk take turns at it.
+/// The variable that names a folder, by which the nodes of one disk take turns at it. In a trial, that took the p99 of small syncs
+/// from 66 ms to 7, for 30% of the merges' bandwidth. The launcher sets it. It is unset otherwise, since a node cannot know its
+/// neighbours, so set it wherever several share a disk. See journal/writes/taking-turns-at-the-disk.md.
 pub const SHARED_DISK: &str = "EPOCHAL_SHARED_DISK";
 
 /// The variable that lists a core for each worker. The launcher sets it for nodes that share a machine. A lone node gains 8% of its p99

@@ -8,10 +8,12 @@ use crate::client::{Client, Refused, Target};
 use crate::cluster::{self, Cluster};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
+use epochal_compat::Supported;
 use epochal_coordinator::Leftover;
 use epochal_node::Leftovers;
 use epochal_platform::Dir;
 use serde_json::{Value as Json, json};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -51,6 +53,7 @@ pub fn run(Options { dir, gateways }: &Options) -> Result<()> {
 
 fn prepare(node: &Path, gateways: &[Client], began: Instant) -> Result<()> {
     let data = Dir::glance(node)?;
+    await_version(node, &data, gateways, began)?;
     let first_snapshot = Leftovers::find(&data)?.snapshot;
     let mut shown = Vec::new();
     loop {
@@ -74,6 +77,23 @@ fn prepare(node: &Path, gateways: &[Client], began: Instant) -> Result<()> {
         }
         std::thread::sleep(POLL);
     }
+}
+
+/// A node names the cluster's version in its directory only some time after an upgrade is finished.
+fn await_version(node: &Path, data: &Dir, gateways: &[Client], began: Instant) -> Result<()> {
+    let is_refused = || Leftovers::find(data).is_err_and(|error| error.kind() == ErrorKind::Unsupported);
+    let wanted = Supported::BUILD.oldest;
+    if is_refused() && Status::from_any(gateways).is_ok_and(|status| status.cluster_version == Some(wanted)) {
+        eprintln!("{:4}s  {}: waiting for it to be at version {wanted}", began.elapsed().as_secs(), node.display());
+        while is_refused() {
+            ensure!(
+                began.elapsed() < TIMEOUT,
+                "it is not at version {wanted}. See that its node runs and has caught up"
+            );
+            std::thread::sleep(POLL);
+        }
+    }
+    Ok(())
 }
 
 /// Takes aliases from an index that cannot exist.

@@ -17,6 +17,8 @@ pub struct Follow {
     /// The repository, registered in this cluster, that has the source's continuous backup
     #[arg(long, value_name = "NAME")]
     repository: String,
+    // Gains searches by clients that know nothing of followers. Off, since those would take an old answer for a fresh one. Turn it
+    // on to serve a region's reads from its follower. See journal/operations/followers.md.
     /// Answer even those reads that give no min_epoch
     #[arg(long)]
     allow_stale_reads: bool,
@@ -26,12 +28,11 @@ pub struct Follow {
 
 #[derive(clap::Args)]
 pub struct Promote {
+    // Gains a promotion without the source. Off, since it can lose acknowledged writes. Turn it on once the source is lost. See
+    // journal/operations/followers.md.
     /// Do not wait for the source. Whatever it has not saved is lost
     #[arg(long)]
     force: bool,
-    /// Promote even within ten minutes of the follower's snapshot, though a late external version may then bring back a deleted document
-    #[arg(long)]
-    forget_deletes: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -50,13 +51,12 @@ pub fn follow(Follow { repository, allow_stale_reads, target }: &Follow) -> Resu
     Ok(writeln!(stdout(), "This cluster {}.", describe(&watch(gateways, is_over)?))?)
 }
 
-pub fn promote(Promote { force, forget_deletes, target }: &Promote) -> Result<()> {
+pub fn promote(Promote { force, target }: &Promote) -> Result<()> {
     let gateways = &mut target.connect()?;
     let was_fenced = status(gateways)?["status"] == "FENCED";
     // It may take longer than any request, so the status tells when it has ended.
     let stop = format!("{ENDPOINTS}/_stop?timeout=5s");
-    let order = json!({"force": force, "forget_deletes": forget_deletes}).to_string();
-    match gateways.present().send::<Value>("POST", &stop, &order) {
+    match gateways.present().send::<Value>("POST", &stop, &json!({"force": force}).to_string()) {
         Err(error) if error.downcast_ref().is_none_or(|it: &Refused| it.kind != "outcome_unknown_exception") => {
             return Err(error);
         }

@@ -205,6 +205,11 @@ impl Gateway {
     pub fn is_connected(&self) -> bool {
         self.0.watermarks.is_connected()
     }
+
+    /// The same, and it has not been paused for long since.
+    pub fn is_surely_connected(&self) -> bool {
+        self.0.watermarks.is_surely_connected()
+    }
 }
 
 impl Shared {

@@ -28,6 +28,26 @@ pub mod backlog {
     pub const MIN_LIMIT: usize = 64;
 }
 
+/// When writes that miss their target are let in all the same. See journal/overload/refusing-only-where-it-helps.md.
+pub mod patience {
+    use std::time::Duration;
+
+    /// Their latency is taken over so long a time in which they were held to the limit.
+    pub const LOOK: Duration = Duration::from_secs(2);
+    /// Writes that wait for one another stay within so many times their target.
+    pub const MARGIN: f64 = 1.05;
+    /// A limit that can fall no further does not rise by itself either, unless they are well within the target.
+    pub const MARGIN_AT_THE_LEAST: f64 = 0.8;
+    /// So many looks in a row within that are proof that refusing helps, which holds for so long.
+    pub const LOOKS_FOR_PROOF: u32 = 2;
+    pub const PROOF_HOLDS: Duration = Duration::from_secs(20);
+    /// So long may writes take. They get room for more than that, or their rate could not rise again.
+    pub const TOLERABLE: Duration = Duration::from_secs(1);
+    pub const ROOM: Duration = Duration::from_millis(1500);
+    /// They keep it for so long after they were last slow.
+    pub const MEMORY: Duration = Duration::from_secs(60);
+}
+
 /// How long reads wait for one another, in order to share their calls.
 pub mod waves {
     use std::time::Duration;
@@ -58,6 +78,8 @@ pub mod batches {
     pub const SMALL_BATCHES_AT_ONCE: usize = 3;
     /// Where epochs are closer together, there is only one.
     pub const MIN_PERIOD_TO_OVERLAP: std::time::Duration = std::time::Duration::from_millis(15);
+    /// A gateway that had run out of requests sends its next batch sooner, by this share of the time between epochs.
+    pub const SLACK_IF_QUIET: f64 = 0.15;
     /// A batch is timed by so many before it.
     pub const STAGINGS_REMEMBERED: usize = 16;
     /// In haste, it waits at most so long for the last one to be answered, and then so long for those clients' next requests.

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod clocks;
+mod deletes;
 mod followers;
 mod global_state;
 mod history;

@@ -150,7 +150,7 @@ impl<'a> Shop<'a> {
         let max_price = [None, Some(rig.below(PRICES) as u64), Some(PRICES as u64 - 5)][rig.below(3)];
         let k = [1, 10, 50][rig.below(3)];
         let (form, is_nested) = (if self.is_nested { Form::Knn } else { form[rig.below(form.len())] }, self.is_nested);
-        Question { form, space: self.space, vector: self.vector(), k, max_price, is_nested }
+        Question { form, space: self.space, vector: self.vector(), k, max_price, has_terms: false, is_nested }
     }
 
     /// The answer of any gateway, with its epoch.
@@ -288,6 +288,7 @@ fn search_while_the_codebook_drifts(is_nested: bool) {
                     .filter(|it| it["range"].is_object() && rig.below(2) == 0)
                 {
                     *filter = json!({"bool": {"filter": [filter.take(), {"range": {"name": {"gte": "0"}}}]}});
+                    question.has_terms = true;
                 }
                 answers.push((shop.ask(if pit.is_some() { "" } else { "/shop" }, search).await, question));
             }
@@ -325,6 +326,43 @@ fn search_while_the_codebook_drifts(is_nested: bool) {
         rig.until("a region has been dropped", has_dropped).await;
         shop.assert_answers(answers.take());
     });
+}
+
+#[test]
+fn a_narrow_filter_on_terms_that_is_far_from_the_query_has_more_cells_read() {
+    // With some seeds' cells, the earlier rings have all the neighbours already.
+    let differences = RefCell::new(0);
+    for_seeds(3, shape, async |rig| {
+        let shop = Shop::open(rig, 40, 1).await;
+        // The cheapest third lie together.
+        let listing = |id: usize| {
+            let (mut picture, price) = (shop.vector(), id % 3);
+            picture[..20].iter_mut().filter(|_| price == 0).for_each(|value| *value = -0.875);
+            (id, Edit::Put(json!({"name": id.to_string(), "picture": picture, "price": price}).into()))
+        };
+        shop.write((0..1050).map(listing).collect()).await;
+        let is_settled = async || {
+            let history = CellHistory::of("shop");
+            let cells = Cells::at(&history, u64::MAX);
+            (0..1050).all(|id| cells.is_settled(&id.to_string()))
+        };
+        rig.until("the vectors are in cells", is_settled).await;
+
+        let mut answers = Vec::new();
+        for _ in 0..30 {
+            let plain = Question { form: Form::Knn, max_price: Some(0), k: 10, ..shop.question() };
+            let mut search = plain.search();
+            let without = shop.ask("/shop", search.clone()).await;
+            let filter = &mut search["query"]["knn"]["picture"]["filter"];
+            *filter = json!({"bool": {"filter": [filter.take(), {"range": {"name": {"gte": "0"}}}]}});
+            let with = shop.ask("/shop", search).await;
+            *differences.borrow_mut() += usize::from(with.1 != without.1);
+            answers.push((with, Question { has_terms: true, vector: plain.vector.clone(), ..plain }));
+            answers.push((without, plain));
+        }
+        shop.assert_answers(answers);
+    });
+    assert!(differences.take() > 0, "no last ring has had a neighbour");
 }
 
 #[test]

@@ -123,9 +123,12 @@ impl PhrasePrefix {
         for ((whole, _), words) in self.endings().zip(completions) {
             last.extend(words.into_iter().map(|word| [whole, &[Some(word)]].concat()));
         }
-        last.sort_unstable();
-        last.dedup();
         let (_, earlier) = self.stretches.split_last().filter(|_| !last.is_empty())?;
+        last.sort_unstable();
+        // As in Lucene, each reading of the first stretch makes an occurrence, even if another is alike.
+        if !earlier.is_empty() {
+            last.dedup();
+        }
         Some([earlier, &[last]].concat())
     }
 }

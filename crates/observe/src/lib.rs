@@ -35,7 +35,7 @@ pub(crate) fn live(request: Request<'_>) -> Result<Reply> {
 /// would do no better.
 pub(crate) fn ready(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    let reason = match (request.gateway.is_connected(), request.gateway.stands_aside()) {
+    let reason = match (request.gateway.is_surely_connected(), request.gateway.stands_aside()) {
         (false, _) => "no majority of the coordinator is in reach",
         (true, true) => "this gateway keeps stalling, while others do not",
         (true, false) => return Ok(Reply::ok(&json!({"ready": true}))),

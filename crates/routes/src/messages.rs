@@ -298,8 +298,8 @@ pub struct Scan {
     pub max_bytes: Since<8, Option<usize>>,
     /// The first version that is not wanted.
     pub below: Since<8, Option<Seq>>,
-    /// Set for a live reindex, which wants nothing that was written after this epoch. It also gets the deletes whose versions
-    /// are still remembered, as documents without a source.
+    /// Set for a live reindex or a snapshot, which wants nothing that was written after this epoch. It also gets the deletes whose
+    /// versions are still remembered, as documents without a source.
     pub to_mirror: Since<9, Option<Epoch>>,
 }
 

@@ -61,8 +61,8 @@ use epochal_steps::{
 
 pub use functions::of_value;
 pub use gateway::{
-    Estimates, Frequency, Groups, Plan, PooledStatistics, Profile, Spelling, Watched, field_length, frequencies,
-    has_vectors, holders, holds_throughout, rewrite, scoring_statistics, search, spellings,
+    Estimates, Frequency, Groups, KnownMatch, Plan, PooledStatistics, Profile, Spelling, Watched, field_length,
+    frequencies, has_vectors, holders, holds_throughout, rewrite, scoring_statistics, search, spellings,
 };
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;

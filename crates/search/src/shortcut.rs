@@ -28,6 +28,8 @@ shortcuts! {
     SharedUnionExcluded,
     /// The rarer words of another union drive too. More drivers lose no match.
     RarerAlternatives,
+    /// The alternatives of some given versions drive before the list of all documents. More drivers lose no match.
+    ListsBesideVersions,
     /// A driver tells of other lists of the same word. They must be ones whose absence makes no match.
     Namesakes,
     /// Rare words are scored whole, and dealt out. The query must pass `may_overlook_words`, and have no aggregations.
@@ -85,6 +87,8 @@ shortcuts! {
     Ranges,
     /// A list is counted by an earlier tally. Nothing but a posting itself may decide what it counts for: see `tallies::key`.
     Tally,
+    /// Likewise one stretch of a longer list. All of it must be within the pass's seqs.
+    TallyOfAStretch,
     /// Facets are counted by the codes beside the postings. An aggregation must offer a facet for that.
     FacetsByCodes,
     /// Beside those, others are given the matches as candidates. The list then gets no tally.

@@ -6,14 +6,22 @@
 //! An exact code leaves none, and a column without codes leaves all.
 
 use super::codes::Encoding;
+use super::lines::{Buffer, MAX_BUFFERED};
 use super::payload::{Payload, Stride};
 use super::rows::{Field, Layout, Overflow};
-use crate::column::ColumnKey;
+use crate::codec::u64_at;
+use crate::column::{Bounds, ColumnKey};
 use crate::tuning::covering::MAX_REMAINDER_BITS;
+use crate::{BLOCK, Mask, Masks};
 use epochal_model::ColumnId;
+use std::ops::RangeInclusive;
 
 /// How many postings ahead the cache misses of a value are started.
 const AHEAD: usize = 24;
+/// To go through so many records in a row takes as long as to find one by its place.
+const IN_A_ROW_FOR_ONE: usize = 6;
+/// The records of half a block are read at a time.
+const HALF: usize = BLOCK / 2;
 
 /// The columns that a segment's covering lists are to have: what every hit needs, and those with codes while they fit.
 pub fn choose<'a>(columns: impl Iterator<Item = &'a Layout>) -> Vec<ColumnKey> {
@@ -105,6 +113,41 @@ impl<'a> ListValues<'a> {
         let fields = &payload.rows.covered.record(payload.contents.is_long).fields;
         let &(_, field) = fields.iter().find(|(key, _)| *key == layout.key)?;
         Some(ListValues { payload, layout, codes, records: (field.width > 0).then_some((stride, field)) })
+    }
+
+    /// Those of some postings whose values are in a range, or if `takes_missing` have none. It goes through their blocks' records
+    /// in a row. `None` if the postings are too few for that, or the records do not have the whole values.
+    pub fn within(&self, values: &RangeInclusive<i64>, takes_missing: bool, wanted: &Masks) -> Option<Masks> {
+        let ListValues { payload: Payload { file, postings, .. }, layout, codes, records } = *self;
+        let (stride, field) = records.filter(|_| codes.is_none() && !leaves_outliers_in_rows(layout))?;
+        let is_dense = IN_A_ROW_FOR_ONE * wanted.len() >= postings.min(BLOCK * wanted.blocks().len());
+        if !is_dense || HALF * stride.bits / 8 > MAX_BUFFERED {
+            return None;
+        }
+        let Bounds { min, max, missing } = layout.bounds;
+        let (low, high) = (min.max(*values.start()), max.min(*values.end()));
+        let fields = (low <= high)
+            .then(|| (layout.field_from(low), high.abs_diff(min) / layout.divisor + u64::from(missing)))
+            .and_then(|(first, last)| Some((first, last.checked_sub(first)?)));
+        let (first, span) = fields.unwrap_or_default();
+        let (takes_any, takes_zero) = (fields.is_some(), takes_missing && missing);
+        let (mut passing, mut buffer) = (Masks::like(wanted), Buffer::EMPTY);
+        for (block, mask) in wanted.blocks() {
+            let mut passed = 0;
+            for start in (block * BLOCK..postings.min((block + 1) * BLOCK)).step_by(HALF) {
+                // So many records take whole bytes.
+                let (at, len) = (stride.first_bit(start as u32) / 8, HALF.min(postings - start));
+                let bytes = file.read_with(at..at + (len * stride.bits).div_ceil(8), &mut buffer);
+                let bits = (0..len).rev().fold(0, |bits: u64, place| {
+                    let bit = place * stride.bits + field.first_bit();
+                    let own = u64_at(bytes, bit / 8) >> (bit % 8) & field.mask;
+                    2 * bits + u64::from(takes_any & (own.wrapping_sub(first) <= span) | takes_zero & (own == 0))
+                });
+                passed |= Mask::from(bits) << (start % BLOCK);
+            }
+            passing.push(block, mask & passed);
+        }
+        Some(passing)
     }
 
     /// Appends the values at some places in the list. Where only the row has one, `in_row` is told which of the places that is.

@@ -99,9 +99,9 @@ impl FieldCopy<'_> {
         unevened(field, self.bits, "the copy of a column")
     }
 
-    /// The places of those of some different rows whose field is from `low` to `high`, in a copy of seven bits.
+    /// The places of those of some rows whose field is from `low` to `high`, in a copy of seven bits.
     pub fn places_between(self, rows: &[RowId], low: u8, high: u8) -> Vec<u32> {
-        let (mut places, mut parity) = (Vec::new(), 0);
+        let (mut places, mut are_even) = (Vec::new(), true);
         let (mut first, mut fields) = (0, &[][..]);
         for (place, &row) in (0..).zip(rows) {
             if row.wrapping_sub(first) as usize >= fields.len() {
@@ -109,12 +109,12 @@ impl FieldCopy<'_> {
                 (first, fields) = (row - row % CHUNK_ROWS, &chunk.fields[..chunk.fields.len() - size_of::<u64>()]);
             }
             let field = fields[(row - first) as usize];
-            parity ^= field;
+            are_even &= is_even(field.into());
             if (field & u8::MAX >> 1).wrapping_sub(low) <= high - low {
                 places.push(place);
             }
         }
-        ensure_intact(is_even(parity.into()), "the copy of a column");
+        ensure_intact(are_even, "the copy of a column");
         places
     }
 

@@ -242,7 +242,7 @@ impl Source for Segment {
     }
 
     fn is_searched(&self, key: ColumnKey) -> bool {
-        matches!(key, ColumnKey::Keywords(column) if self.searched.contains(column))
+        matches!(key, ColumnKey::Keywords(column) | ColumnKey::Numbers(column) if self.searched.contains(column))
     }
 
     fn has_blobs(&self) -> bool {

@@ -87,7 +87,7 @@ impl LiveDocs {
             self.live.prefetch_run(&offsets, 0, mask::first(seqs.len()) as u64);
             (offsets, seqs.len())
         });
-        let mut doubtful = Vec::new();
+        let (mut doubtful, mut ranker) = (Vec::new(), self.ranks.ranker(&self.file));
         let mut next = runs.next();
         while let Some((offsets, len)) = std::mem::replace(&mut next, runs.next()) {
             let fates = self.live.look_up(&offsets, 0, mask::first(len) as u64);
@@ -98,7 +98,8 @@ impl LiveDocs {
                     standing |= 1 << at;
                 }
             }
-            out.extend((0..len).map(|at| make(self.rank(offsets[at]).0, standing >> at & 1 == 1)));
+            let mut row = |at: usize| ranker.rows_before(offsets[at].min(self.last_offset).into());
+            out.extend((0..len).map(|at| make(row(at), standing >> at & 1 == 1)));
         }
         self.serves(epoch).then_some(doubtful)
     }

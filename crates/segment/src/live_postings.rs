@@ -16,6 +16,7 @@ use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::Epoch;
 use parking_lot::{Mutex, MutexGuard, Once};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -166,7 +167,7 @@ impl LivePostings {
             let knows_any = !state.tallies.is_empty() || state.superblocks.iter().any(Option::is_some);
             if let Some(places) = knows_any.then(|| self.killed(&list, state.epoch, epoch)).flatten() {
                 state.remove(&places);
-                state.tallies.follow(&places, list.len);
+                state.tallies.follow(&places);
             } else {
                 state.superblocks.fill(None);
                 state.tallies = Tallies::default();
@@ -177,10 +178,13 @@ impl LivePostings {
         Some(LiveView { postings: self, list, live, epoch, killed_later: Vec::new(), followed_to: epoch, is_in_demand })
     }
 
-    /// How many matches a list's tally has, if it has one that is likely to serve an epoch.
-    pub fn tallied(&self, list: &List, key: &[u8], epoch: Epoch) -> Option<u32> {
+    /// How many matches the tally of a stretch has, if it has one that is likely to serve an epoch.
+    pub fn tallied(&self, list: &List, key: &[u8], places: &Range<usize>, epoch: Epoch) -> Option<u32> {
         let live = self.0.lock().lists.get(&list.position())?.1.clone();
-        live.state.lock().tallies.matches(key, epoch)
+        let state = live.state.lock();
+        let [start, end] = self.0.lock().between(state.epoch, epoch.max(state.epoch))?;
+        let deaths = (end.deletes - start.deletes).saturating_mul(places.len()) / (list.rows.len() as usize).max(1);
+        state.tallies.matches(key, places, epoch, deaths)
     }
 
     /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
@@ -256,17 +260,17 @@ impl LiveView<'_> {
         Ok(work(&mut state, killed_later))
     }
 
-    /// What an earlier search has counted.
-    pub fn tally(&mut self, key: &[u8]) -> Option<Recalled> {
+    /// What an earlier search has counted in a stretch.
+    pub fn tally(&mut self, key: &[u8], places: &Range<usize>) -> Option<Recalled> {
         let epoch = self.epoch;
-        self.lock().ok().and_then(|(mut state, killed_later)| state.tallies.recall(key, epoch, killed_later))
+        self.lock().ok().and_then(|(mut state, killed_later)| state.tallies.recall(key, places, epoch, killed_later))
     }
 
     /// Offers what this one has.
-    pub fn offer(&mut self, key: Arc<[u8]>, matches: u32, counts: Vec<u32>, allowance: &Arc<Allowance>) {
-        let (tally, postings) = (Tally { key, epoch: self.epoch, matches, counts }, self.list.len);
+    pub fn offer(&mut self, tally: Tally, allowance: &Arc<Allowance>) {
+        assert_eq!(tally.epoch, self.epoch, "a tally is of the search's epoch");
         if let Ok((mut state, killed_later)) = self.lock() {
-            state.tallies.offer(tally, killed_later, postings, allowance);
+            state.tallies.offer(tally, killed_later, allowance);
         }
     }
 

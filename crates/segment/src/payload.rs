@@ -30,6 +30,8 @@ const MAX_MARK_PLANES: usize = 32;
 const RUNS_AHEAD: usize = 16;
 /// Those of neighbours are read so many at a time. It divides a block.
 const PIECE: u32 = 32;
+/// So much of a list that is soon to be scanned is loaded ahead. The processor foresees the rest.
+const FIRST_BYTES: usize = 8 * CONTENT_BYTES;
 
 /// What one list's payload has.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -188,13 +190,32 @@ impl Payload<'_> {
         }
     }
 
+    fn attachment_stride(&self) -> Stride {
+        let bits = 8 * usize::from(self.contents.attachment_bytes);
+        match self.contents.is_long {
+            true => self.stride(self.plane_bytes() + BLOCK * self.rows.code_bytes, bits),
+            false => Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, bits) },
+        }
+    }
+
+    /// Starts loading the first attachments.
+    pub fn prefetch_attachments(&self) {
+        self.prefetch_first(self.attachment_stride());
+    }
+
+    /// Likewise the first records, unless it has codes, which leave few of those to be read.
+    pub fn prefetch_records(&self) {
+        self.record_stride().filter(|_| !self.contents.is_long).inspect(|&stride| self.prefetch_first(stride));
+    }
+
+    fn prefetch_first(&self, stride: Stride) {
+        let start = stride.first_bit(0) / 8;
+        self.file.prefetch_range(start..start + (self.postings * stride.bits / 8).min(FIRST_BYTES));
+    }
+
     /// Shows the attachments of some ascending places, a run of neighbours at a time.
     pub fn read_attachments(&self, places: &[u32], mut each: impl FnMut(&[u8])) {
-        let width = usize::from(self.contents.attachment_bytes);
-        let stride = match self.contents.is_long {
-            true => self.stride(self.plane_bytes() + BLOCK * self.rows.code_bytes, 8 * width),
-            false => Stride { start: self.start + self.short_signature_bytes(), ..self.stride(0, 8 * width) },
-        };
+        let (width, stride) = (usize::from(self.contents.attachment_bytes), self.attachment_stride());
         let start_of = |place: u32| stride.first_bit(place) / 8;
         let mut buffer = Vec::new();
         let mut read = |first: u32, len: usize| {

@@ -12,6 +12,7 @@ use std::io;
 /// A line has so many bytes of bits, and then the number of rows before them.
 const BITS_BYTES: usize = CONTENT_BYTES - size_of::<RowId>();
 const LINE_SPAN: u32 = u8::BITS * BITS_BYTES as u32;
+const WORDS: usize = BITS_BYTES / size_of::<u64>();
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Ranks {
@@ -65,6 +66,12 @@ impl Ranks {
             }
             Ranks::Sparse { ref offsets, ref buckets, shift } => sparse_rank(file, offsets, buckets, shift, offset),
         }
+    }
+
+    /// For ranking offsets that may lie close together.
+    #[inline]
+    pub fn ranker<'a>(&'a self, file: &'a Lines) -> Ranker<'a> {
+        Ranker { ranks: self, file, first: 0, span: 0, line: CountedLine::default() }
     }
 
     /// The row at such an offset.
@@ -163,17 +170,62 @@ fn lines_of(words: &[u64]) -> impl Iterator<Item = [u8; CONTENT_BYTES]> {
     })
 }
 
-/// Which of its words has the bit cannot be predicted, so all are counted.
+/// Ranks offsets, and keeps the line that had the last, verified and counted. In a long list, dozens in a row have the same.
+pub struct Ranker<'a> {
+    ranks: &'a Ranks,
+    file: &'a Lines,
+    /// The first offset of that line, and how many it has. That is none until one has been read.
+    first: u64,
+    span: u64,
+    line: CountedLine,
+}
+
+impl Ranker<'_> {
+    /// How many rows come before an offset within the segment's span.
+    #[inline(always)]
+    pub fn rows_before(&mut self, offset: u64) -> RowId {
+        if offset.wrapping_sub(self.first) >= self.span {
+            let Ranks::Lines { first_line, .. } = *self.ranks else { return self.ranks.rank(self.file, offset).0 };
+            let number = offset as u32 / LINE_SPAN;
+            self.line = CountedLine::new(&self.file.copy_of_line(first_line + number as usize));
+            (self.first, self.span) = ((number * LINE_SPAN).into(), LINE_SPAN.into());
+        }
+        self.line.rank((offset - self.first) as u32).0
+    }
+}
+
+/// A line's words of bits, and the rows before each. Which of them has a bit cannot be predicted, so all are counted.
+#[derive(Default)]
+struct CountedLine {
+    words: [u64; WORDS],
+    before: [RowId; WORDS],
+}
+
+impl CountedLine {
+    #[inline(always)]
+    fn new(line: &[u8]) -> CountedLine {
+        let mut words = [0; WORDS];
+        let mut before = [fixed_at(line, BITS_BYTES, size_of::<RowId>()) as RowId; WORDS];
+        for (place, word) in words.iter_mut().enumerate() {
+            *word = u64_at(line, 8 * place);
+        }
+        for place in 1..WORDS {
+            before[place] = before[place - 1] + words[place - 1].count_ones();
+        }
+        CountedLine { words, before }
+    }
+
+    #[inline(always)]
+    fn rank(&self, bit: u32) -> (RowId, bool) {
+        let (place, bit) = ((bit / u64::BITS) as usize, bit % u64::BITS);
+        let word = self.words[place];
+        (self.before[place] + (word & ((1 << bit) - 1)).count_ones(), word >> bit & 1 == 1)
+    }
+}
+
 #[inline(always)]
 fn rank_in_line(line: &[u8], bit: u32) -> (RowId, bool) {
-    const WORDS: usize = BITS_BYTES / size_of::<u64>();
-    let mut before = [fixed_at(line, BITS_BYTES, size_of::<RowId>()) as RowId; WORDS];
-    for place in 1..WORDS {
-        before[place] = before[place - 1] + u64_at(line, 8 * (place - 1)).count_ones();
-    }
-    let (place, bit) = ((bit / u64::BITS) as usize, bit % u64::BITS);
-    let word = u64_at(line, 8 * place);
-    (before[place] + (word & ((1 << bit) - 1)).count_ones(), word >> bit & 1 == 1)
+    CountedLine::new(line).rank(bit)
 }
 
 fn sparse_rank(file: &Lines, offsets: &Array, buckets: &Array, shift: u32, offset: u64) -> (RowId, bool) {
@@ -198,6 +250,12 @@ proptest::proptest! {
             assert_eq!(ranks.rank(&file, offset.into()), (row as RowId, found.is_ok()));
             assert_eq!(ranks.next_offset(&file, offset.into()), Some(offsets[row].into()));
             assert_eq!(ranks.offset(&file, row as RowId), offsets[row].into());
+        }
+        let (mut ranker, mut rng) = (ranks.ranker(&file), fastrand::Rng::with_seed(offsets.len() as u64));
+        let (mut offset, span) = (0, offsets[offsets.len() - 1] + 1);
+        for _ in 0..2000 {
+            offset = if rng.u8(..8) == 0 { rng.u32(..span) } else { (offset + rng.u32(..40)) % span };
+            assert_eq!(ranker.rows_before(offset.into()) as usize, offsets.partition_point(|&it| it < offset));
         }
         assert!(ranks.words(&file).unwrap().eq((0..ranks.len_in_words()).map(|place| ranks.word(&file, place))));
         assert!(ranks.offsets(&file).eq(offsets.iter().copied().map(u64::from)));

@@ -284,9 +284,21 @@ impl Rows {
     /// The row of a seq, or else some other. There must be one.
     #[inline(always)]
     pub fn row_near(&self, seq: Seq) -> RowId {
-        let Footer { seqs, ranks, .. } = &self.footer;
-        // The last seq has a row, so none is beyond that.
-        ranks.rank(&self.file, seq.saturating_sub(seqs.start).min(seqs.end - seqs.start - 1)).0
+        self.footer.ranks.rank(&self.file, self.offset_near(seq)).0
+    }
+
+    /// The same for seqs that may lie close together.
+    #[inline(always)]
+    pub fn rows_near(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
+        let mut ranker = self.footer.ranks.ranker(&self.file);
+        seqs.iter().for_each(|&seq| each(ranker.rows_before(self.offset_near(seq))));
+    }
+
+    /// The last seq has a row, so none is beyond that.
+    #[inline(always)]
+    fn offset_near(&self, seq: Seq) -> u64 {
+        let seqs = &self.footer.seqs;
+        seq.saturating_sub(seqs.start).min(seqs.end - seqs.start - 1)
     }
 
     /// Visits those of some seqs, whose cache misses overlap.
@@ -294,10 +306,11 @@ impl Rows {
     pub fn each_row_near(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
         const AHEAD: usize = 48;
         seqs.iter().take(AHEAD).for_each(|&seq| self.prefetch_rank(seq));
-        for (place, &seq) in seqs.iter().enumerate() {
-            seqs.get(place + AHEAD).inspect(|&&seq| self.prefetch_rank(seq));
-            each(self.row_near(seq));
-        }
+        let mut ahead = seqs.get(AHEAD..).unwrap_or_default().iter();
+        self.rows_near(seqs, |row| {
+            ahead.next().inspect(|&&seq| self.prefetch_rank(seq));
+            each(row);
+        });
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use super::packing::Packing;
 use super::ranks::Ranks;
 use super::rows::{Batch, Covering, Field, Footer, Layout, Overflow};
 use super::{Input, Source, Style};
-use crate::column::ColumnKey;
+use crate::column::{Bounds, ColumnKey};
 use crate::{Mask, RowId, mask};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
@@ -22,8 +22,10 @@ const MAX_BOUNDED_COLUMNS: usize = 16;
 const MAX_CODED_NUMBERS: usize = 6;
 const MAX_CODED_KEYWORDS: usize = 3;
 /// From format 4 on, so many columns of small numbers do not count among those, lest the lengths of a mapping's first few
-/// texts leave no room for its prices.
+/// texts leave no room for its prices. Further ones get only the places that wide numbers leave,
 const MAX_SPARE_SMALL_NUMBERS: usize = 4;
+/// but so many always have one, since a text whose length has no code is slow to score.
+const MIN_CODED_SMALL_NUMBERS: usize = 6;
 /// Likewise for keywords with so few values that a code takes one byte, as most facets have.
 const MAX_SPARE_SMALL_KEYWORDS: usize = 6;
 /// Enough to place each of 255 quantiles within a fraction of its width.
@@ -150,8 +152,9 @@ pub fn choose_for_lists(
             && !matches!(key, ColumnKey::Numbers(id) if id.is_of_positions())
             && bounds.min < bounds.max
     };
-    let bounded = columns.iter_mut().filter(|layout| worth_bounding(layout));
-    bounded.take(MAX_BOUNDED_COLUMNS).for_each(|layout| layout.bounded = true);
+    let mut in_turn = Vec::from_iter(columns.iter_mut().filter(|layout| worth_bounding(layout)));
+    in_turn.sort_by_cached_key(|layout| !is_searched(layout.key));
+    in_turn.into_iter().take(MAX_BOUNDED_COLUMNS).for_each(|layout| layout.bounded = true);
     choose_encodings(columns, sample, is_searched, format);
 }
 
@@ -162,19 +165,20 @@ fn choose_encodings(
     is_searched: impl Fn(ColumnKey) -> bool,
     format: Format,
 ) {
+    let is_small = |Bounds { min, max, .. }: Bounds| max.abs_diff(min) < u8::MAX.into();
+    let wide = columns.iter().filter(|it| it.bounded && it.list().is_none() && !is_small(it.bounds)).count();
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
-    let mut small_left = if format >= Format::V4 { MAX_SPARE_SMALL_NUMBERS } else { 0 };
+    let mut small_left = MIN_CODED_SMALL_NUMBERS.max(MAX_SPARE_SMALL_NUMBERS + MAX_CODED_NUMBERS.saturating_sub(wide));
     let mut small_keywords_left = if format >= Format::V4 { MAX_SPARE_SMALL_KEYWORDS } else { 0 };
     let mut in_turn = Vec::from_iter(columns.iter_mut().enumerate().filter(|(_, layout)| layout.list().is_none()));
     in_turn.sort_by_cached_key(|(_, layout)| !is_searched(layout.key));
     for (place, layout) in in_turn {
         let Layout { key, bounds, bounded, divisor, .. } = *layout;
-        let is_small = bounds.max.abs_diff(bounds.min) < u8::MAX.into();
         let left = match key {
-            ColumnKey::Numbers(_) if bounded && is_small && small_left > 0 => &mut small_left,
+            ColumnKey::Numbers(_) if bounded && is_small(bounds) && format >= Format::V4 => &mut small_left,
             ColumnKey::Numbers(_) if bounded => &mut numbers_left,
-            ColumnKey::Keywords(_) if is_small && small_keywords_left > 0 => &mut small_keywords_left,
+            ColumnKey::Keywords(_) if is_small(bounds) && small_keywords_left > 0 => &mut small_keywords_left,
             ColumnKey::Keywords(_) => &mut keywords_left,
             _ => continue,
         };

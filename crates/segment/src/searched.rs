@@ -1,4 +1,4 @@
-//! Which of a segment's columns of keywords searches have read. A merge gives those its codes first.
+//! Which of a segment's columns searches have read. A merge gives those its codes first.
 
 use epochal_model::ColumnId;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,8 +12,8 @@ pub struct SearchedColumns([AtomicU64; WORDS]);
 impl SearchedColumns {
     #[inline]
     pub fn add(&self, column: ColumnId) {
-        // Only the first search writes, so that cores do not take the line from each other.
-        if !self.contains(column) {
+        // Only the first search writes, so that cores do not take the line from each other. Positions and the like have no codes.
+        if !self.contains(column) && column < ColumnId::HAS_POSITIONS {
             let (word, bit) = self.place_of(column);
             word.fetch_or(bit, Relaxed);
         }

@@ -4,6 +4,8 @@
 //! therefore scanned again, and compared with its objects line by line. An object that still holds enough is named again,
 //! with its gaps. Nothing is taken on trust: a line counts only if the scan has found the very same, and a damaged object is
 //! written anew. A document that has left its span without being edited is [looked up](crate::moved).
+//!
+//! The same scan finds the deletes whose versions are still remembered. Those soon lapse, so each snapshot saves them anew.
 
 use crate::endpoints::running_tasks;
 use crate::format::*;
@@ -28,12 +30,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// The job's record keeps its pin open. This is for how long one is left if a gateway dies before there is a record.
 const KEEP_ALIVE: Duration = Duration::from_secs(90);
 /// Half of the most that a partition gives, so that a span's survivors fit in one page when they are scanned again.
 const PAGE_BYTES: usize = 512 << 10;
 const SPANS_FOR_A_STEP: usize = 128;
+/// A step takes no further page once its list has about so many bytes of deletes.
+const DELETED_BYTES_FOR_A_STEP: usize = 1 << 20;
+/// For so long, a step goes on to the next partition of an index without documents, since there may be thousands of those.
+const TIME_FOR_EMPTY_INDEXES: Duration = Duration::from_secs(1);
 /// So many pages are compared, packed and uploaded at once.
 const PAGES_AT_ONCE: usize = 8;
 /// The smallest pieces of a span that has more are written anew as one.
@@ -160,6 +167,7 @@ impl Job for Create {
         let (definitions, indexes, partitions) = step.request().read(at(pin, step.time_left()), survey).await?.value?;
 
         let uuid = format!("{:016x}{:016x}", gateway.host().random(), gateway.host().random());
+        let is_at_10 = gateway.known_cluster_version() >= ClusterVersion::V10;
         let head = Head {
             name: self.name.clone(),
             uuid: uuid.clone(),
@@ -175,7 +183,8 @@ impl Job for Create {
             streams: Some(streams),
             log_time: Some(present.log_time),
             order: None,
-            has_originals: gateway.known_cluster_version() >= ClusterVersion::V10,
+            has_originals: is_at_10,
+            has_deletes: is_at_10,
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;
@@ -241,9 +250,15 @@ impl Job for Create {
             }
             return Ok(Some(self.failed(progress)));
         }
-        let width = progress.partitions.len();
+        let (width, began) = (progress.partitions.len(), Instant::now());
         while progress.indexes.get(progress.done / width).is_some_and(|&(_, count)| count == Some(0)) {
-            progress.done += width;
+            if !begun.head.has_deletes {
+                progress.done += width;
+            } else if began.elapsed() < TIME_FOR_EMPTY_INDEXES {
+                save_some(step, &store, &begun, progress).await?;
+            } else {
+                return Ok(None);
+            }
         }
         if progress.done < progress.indexes.len() * width {
             return save_some(step, &store, &begun, progress).await.map(|()| None);
@@ -448,17 +463,19 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
     }
     let (mut old, has_more) =
         spans_of_parent(store, begun, id, partition, progress.from.max(progress.compared)).await?;
-    let mut list =
-        List { previous: progress.last_list.clone(), index: id, partition, spans: vec![], mappings: Mappings::new() };
+    let (spans, mappings, deletes) = Default::default();
+    let mut list = List { previous: progress.last_list.clone(), index: id, partition, spans, mappings, deletes };
     let (folder, pin, shared) = (objects_folder(&progress.uuid), progress.pin, &*step);
-    let has_originals = begun.head.has_originals;
+    let Head { has_originals, has_deletes, .. } = begun.head;
+    let (mut deleted_bytes, most_deleted_bytes) = (0, shared.gateway().host().limit(DELETED_BYTES_FOR_A_STEP));
 
     let (mut from, mut pages, mut saving) = (progress.from, 0, FuturesOrdered::new());
     let (mut compared, mut added, mut balance) = (progress.compared, 0, Balance::default());
     let parents_epoch = progress.moved.as_ref().map(|it| it.parents_epoch);
     loop {
         old.retain(|span| span.below > from.max(compared));
-        let goes_on = from < Seq::MAX && pages < SPANS_FOR_A_STEP && !(has_more && old.is_empty());
+        let has_room = pages < SPANS_FOR_A_STEP && deleted_bytes < most_deleted_bytes;
+        let goes_on = from < Seq::MAX && has_room && !(has_more && old.is_empty());
         if goes_on && saving.len() < PAGES_AT_ONCE {
             // Spans that have shrunk are joined.
             let mut bytes = 0;
@@ -477,13 +494,17 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
                 if reader.partitions()?.place_of(partition).is_none() {
                     return Ok((Vec::new(), None, index));
                 }
-                let page = reader.scan_between(&index, partition, (from, bound), Some(max_bytes)).await?;
+                let page = reader.scan_between(&index, partition, (from, bound), Some(max_bytes), has_deletes).await?;
                 Ok((page.documents, page.next, index))
             };
             let account = shared.request().account.part();
             let (mut documents, next, index) =
                 shared.gateway().read_for(&account, at(pin, shared.time_left()), scan).await?.value;
             account.overdraw(3 * documents.iter().map(Document::bytes).sum::<usize>());
+            for Document { id, version, .. } in documents.extract_if(.., |it| it.source.is_none()) {
+                deleted_bytes += size_of::<(String, u64)>() + id.len();
+                list.deletes.push((id, version));
+            }
             from = next.unwrap_or(below);
             pages += 1;
             let (store, folder) = (store.clone(), folder.clone());
@@ -517,7 +538,7 @@ async fn save_some(step: &mut Step, store: &Store, begun: &Begun, progress: &mut
     }
 
     let documents = documents_in(&list);
-    if documents > 0 {
+    if documents > 0 || !list.deletes.is_empty() {
         progress.last_list = Some(store.put_json(&folder, &list).await?);
     }
     step.count(documents as usize);

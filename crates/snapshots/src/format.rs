@@ -82,6 +82,9 @@ pub struct Head {
     /// Whether its documents have their `_seq_no` and their `_epoch`, as they do from cluster version 10 on.
     #[serde(default)]
     pub has_originals: bool,
+    /// Whether its lists have their [`List::deletes`], as they do from cluster version 10 on.
+    #[serde(default)]
+    pub has_deletes: bool,
 }
 
 impl Head {
@@ -179,6 +182,10 @@ pub struct List {
     pub partition: PartitionId,
     pub spans: Vec<Span>,
     pub mappings: Mappings,
+    /// The id and the version of each deleted document whose version was still remembered. They lie in the list itself, since an
+    /// earlier release would sweep away an object that only an unknown field names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deletes: Vec<(String, u64)>,
 }
 
 impl List {
@@ -271,6 +278,9 @@ pub struct Beacon {
     pub epoch: Epoch,
     pub stream: String,
     pub after: Epoch,
+    /// See [`Head::has_deletes`]. No load begins without them.
+    #[serde(default)]
+    pub has_deletes: bool,
 }
 
 impl Beacon {

@@ -1,4 +1,4 @@
-//! Writes a snapshot's documents to the indexes of a restore or of a follower.
+//! Writes a snapshot's documents, and the deletes that it remembers, to the indexes of a restore or of a follower.
 
 use crate::format::*;
 use crate::store::Store;
@@ -9,7 +9,7 @@ use epochal_gateway::applier::{Applier, Destination, Mirrored, Source};
 use epochal_jobs::Step;
 use epochal_json::Raw;
 use epochal_model::{Document, Epoch, IndexId, Seq};
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{collections::BTreeSet, time::Duration};
@@ -26,14 +26,29 @@ const QUICK: Duration = Duration::from_millis(350);
 /// Nothing is under way between two steps. But a step that fails is repeated, and the coordinator keeps a key for each batch of one.
 const TIME_FOR_A_STEP: Duration = Duration::from_secs(4);
 const BYTES_FOR_A_STEP: usize = 256 << 20;
+/// So many deletes are written like one piece.
+const DELETES_IN_A_PART: usize = 2000;
 
-/// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents.
+/// An index is loaded once for each earlier mapping that its documents name, and then for all the other documents and the deletes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Position {
     pub index: usize,
     pub pass: usize,
     list: usize,
+    /// Of that list's [`parts`].
     span: usize,
+}
+
+/// What a step loads whole, or not at all.
+enum Part {
+    Span(Span),
+    Deletes(Vec<(String, u64)>),
+}
+
+/// Those that a pass loads of a list.
+fn parts(List { spans, deletes, .. }: List, mapping: Option<u64>) -> Vec<Part> {
+    let deletes = deletes.chunks(DELETES_IN_A_PART).filter(|_| mapping.is_none());
+    spans.into_iter().map(Part::Span).chain(deletes.map(|some| Part::Deletes(some.into()))).collect()
 }
 
 #[derive(Deserialize)]
@@ -118,21 +133,33 @@ pub async fn some(
 ) -> Result<(Position, u64)> {
     let (shared, room) = (&*step, room(step).clamp(1, u32::MAX as usize));
     let (memory, began, (to_load, mut taken)) = (&Semaphore::new(room), Instant::now(), mpsc::channel(1));
+    let mut deleted = 0;
     let take = async {
         let (to_load, most_bytes) = (to_load, shared.gateway().host().limit(BYTES_FOR_A_STEP));
-        let (mut bytes, mut documents) = (0, 0);
+        let (mut bytes, mut writes) = (0, 0);
         while let Next::List(object, mapping) = next(manifest, Some(index), at) {
-            for span in store.json::<List>(object).await?.spans.into_iter().skip(at.span) {
-                // A step takes no further span once it has a second's worth of `requests_per_second`.
-                let has_enough = bytes >= most_bytes || shared.rate().is_some_and(|rate| documents as f32 >= rate);
-                if documents > 0 && (has_enough || began.elapsed() > TIME_FOR_A_STEP || shared.is_cancelled()) {
+            for part in parts(store.json(object).await?, mapping).into_iter().skip(at.span) {
+                // A step takes no further part once it has a second's worth of `requests_per_second`.
+                let has_enough = bytes >= most_bytes || shared.rate().is_some_and(|rate| writes as f32 >= rate);
+                if writes > 0 && (has_enough || began.elapsed() > TIME_FOR_A_STEP || shared.is_cancelled()) {
                     return Ok(());
                 }
-                (bytes, at.span) = (bytes + span.text_bytes, at.span + 1);
-                for piece in span.pieces {
-                    documents += piece.documents;
-                    let held = memory.acquire_many(span.text_bytes.min(room) as u32).await;
-                    let load = load_piece(shared, (store, window), destination, piece, mapping);
+                let (size, loads) = match part {
+                    Part::Span(Span { text_bytes, pieces, .. }) => {
+                        writes += pieces.iter().map(|piece| piece.documents).sum::<u64>();
+                        let load = |piece| load_piece(shared, (store, window), destination, piece, mapping).boxed();
+                        (text_bytes, Vec::from_iter(pieces.into_iter().map(load)))
+                    }
+                    Part::Deletes(deletes) => {
+                        (writes, deleted) = (writes + deletes.len() as u64, deleted + deletes.len());
+                        let documents = Vec::from_iter(deletes.into_iter().map(as_document));
+                        let size = documents.iter().map(|it| size_of::<Document>() + it.bytes()).sum();
+                        (size, vec![write(shared, window, destination, documents).map_ok(|()| 0).boxed()])
+                    }
+                };
+                (bytes, at.span) = (bytes + size, at.span + 1);
+                for load in loads {
+                    let held = memory.acquire_many(size.min(room) as u32).await;
                     to_load.send(load.inspect(|_| drop(held)).boxed()).await.map_err(|_| Failure::panic())?;
                 }
             }
@@ -144,8 +171,8 @@ pub async fn some(
         .buffer_unordered(PIECES_AT_ONCE)
         .try_collect::<Vec<usize>>()
         .boxed();
-    let count = try_join(take, load).await?.1.into_iter().sum();
-    step.count(count);
+    let count: usize = try_join(take, load).await?.1.into_iter().sum();
+    step.count(count + deleted);
     Ok((at, count as u64))
 }
 
@@ -169,12 +196,21 @@ async fn load_piece(
     };
     let documents = step.gateway().host().blocking(parse).await.map_err(|error| store.damaged(&object, error))?;
     let count = documents.len();
+    write(step, window, destination, documents).await.map(|()| count)
+}
+
+async fn write(step: &Step, window: &Window, destination: Destination<'_>, documents: Vec<Document>) -> Result<()> {
     let write = async {
         let writes = documents.into_iter().map(|document| destination.write_of(document)).collect();
         step.applier(Source::Backup).apply(Applier::batches(writes, None), Applier::BATCHES_AT_ONCE / NARROWEST).await
     };
-    window.in_turn(write).await?;
-    Ok(count)
+    Ok(window.in_turn(write).await?)
+}
+
+/// Its version lasts as long again as that of a new delete. No client sees a delete's seq or epoch.
+fn as_document((id, version): (String, u64)) -> Document {
+    let (seq, epoch, routing, source, original_epoch, cost) = Default::default();
+    Document { id, version, seq, epoch, routing, source, original_epoch, cost }
 }
 
 impl Line<'_> {

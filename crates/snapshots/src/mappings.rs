@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 /// An address or a `search_as_you_type` has multi-fields that no mapping shows.
 const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
-/// How the names of the settings begin that are final, or that a mapping is read by.
-const NEEDED_AT_ONCE: [&str; 8] = [
+/// How the names of the settings begin that are final, or that a mapping is read or a delete is written by.
+const NEEDED_AT_ONCE: [&str; 9] = [
+    Schema::GC_DELETES,
     "analysis",
     "mapping.coerce",
     "mapping.ignore_malformed",

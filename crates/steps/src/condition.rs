@@ -202,6 +202,16 @@ impl Condition {
         }
     }
 
+    /// Holds for all the matches that are in none of its sets of versions, and for no document that does not match.
+    pub fn without_seqs(&self) -> Condition {
+        match self {
+            Condition::Among(_) => Condition::FALSE,
+            Condition::All(clauses) => Condition::all(clauses.iter().map(Self::without_seqs)),
+            Condition::AtLeast(needed, clauses) => Condition::at_least(*needed, clauses.iter().map(Self::without_seqs)),
+            _ => self.clone(),
+        }
+    }
+
     /// The list that holds just the documents that meet this condition, if there is one.
     pub fn as_list(&self) -> Option<ListId> {
         match self {

@@ -143,6 +143,25 @@ impl Codebook {
         }
     }
 
+    /// The closest to a point of the cells that are wanted, each with its cosine. The first cell is not among them.
+    pub(crate) fn closest(
+        &self,
+        (space, point): (Space, &Point),
+        count: usize,
+        is_wanted: impl Fn(Cell) -> bool,
+    ) -> Vec<(Cell, f32)> {
+        let (mut ranked, mut closeness) = (Vec::new(), Vec::new());
+        for (region, number) in self.regions.iter().zip(0..) {
+            for place in (0..region.cells.len()).filter(|&place| is_wanted(region.cells[place])) {
+                point.append_closeness(space, region.centroid_of(place), &mut closeness);
+                ranked.extend(closeness.pop().map(|(closeness, cosine)| Ranked::new(closeness, number, place, cosine)));
+            }
+        }
+        ranked.sort_unstable();
+        let cell = |it: Ranked| (self.regions[it.region() as usize].cells[it.place()], it.cosine());
+        ranked.into_iter().rev().take(count).map(cell).collect()
+    }
+
     pub(crate) fn order<'a>(&'a self, space: Space, point: &'a Point) -> Order<'a> {
         Order::among(self, self.regions.len(), space, point)
     }
@@ -175,9 +194,9 @@ impl Ranked {
 
 /// The cells that have been compared with a point, the closest first.
 pub(crate) struct Order<'a> {
-    codebook: &'a Codebook,
-    space: Space,
-    point: &'a Point,
+    pub codebook: &'a Codebook,
+    pub space: Space,
+    pub point: &'a Point,
     /// Those whose cells have not been compared.
     regions: BinaryHeap<Ranked>,
     cells: BinaryHeap<Ranked>,

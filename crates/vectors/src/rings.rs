@@ -7,6 +7,9 @@
 //!
 //! A filter is *far* from the query if its matches grow denser further out, as those of an unrelated category do. The centroids then
 //! tell little of which are nearest, so the rings go on until they have as many codes as a search without a filter reads.
+//!
+//! Counts by ring miss that of a small category with a few strays near the query. But the matches of a [narrow](Rings::narrow) filter
+//! on terms are cheap to count by cell. If few of them are in the first ring, a [last](Rings::last) one has only cells with a match.
 
 use crate::codebook::{Cell, Codebook, Order};
 use crate::point::Point;
@@ -26,6 +29,11 @@ const FAR_DENSITY: f64 = 2.0;
 const MAX_FAR_GROWTH: f64 = 1.5;
 /// A cell is about so many times as long as it was made, on average.
 const USUAL_GROWTH: f64 = 1.5;
+/// A narrow filter's matches would fill at most so many cells.
+const CELLS_IF_NARROW: u64 = 64;
+/// Unless one in so many of them is in the first ring, so many times its cells are read that have any.
+const MATCHES_FOR_A_NEAR_ONE: u64 = 4;
+const CELLS_WITH_A_MATCH: usize = 2;
 
 /// The cells that are yet to be read.
 pub struct Rings<'a> {
@@ -57,11 +65,13 @@ impl<'a> Rings<'a> {
     /// that its [bounds](crate::Estimator::append_bounds) go by.
     pub fn next(&mut self, matches: u64) -> Vec<(Cell, f32)> {
         let mut ring = Vec::new();
+        if self.taken > 0 {
+            self.first_matches.get_or_insert(matches);
+        }
         let wanted = if self.taken == 0 {
             ring.push((Cell::FIRST, 0.0));
             self.first
         } else if self.will_go_on(matches) {
-            self.first_matches.get_or_insert(matches);
             let most = if self.is_far(matches) { MAX_FAR_GROWTH } else { MAX_GROWTH };
             (self.taken as f64 * (MARGIN * self.lack(matches)).min(most)).ceil() as usize
         } else {
@@ -78,8 +88,23 @@ impl<'a> Rings<'a> {
         ring
     }
 
+    /// The most documents that a narrow filter leaves.
+    pub fn narrow(codebook: &Codebook) -> u64 {
+        CELLS_IF_NARROW * u64::from(codebook.cell_size)
+    }
+
+    /// The ring that follows all others under a narrow filter. It has so many matches in all, and in so many cells of the earlier
+    /// rings. `is_left` tells whether a cell has any, and is in none of those.
+    pub fn last(&self, matches: u64, cells_read: usize, is_left: impl Fn(Cell) -> bool) -> Vec<(Cell, f32)> {
+        let wanted = CELLS_WITH_A_MATCH.saturating_mul(self.first).saturating_sub(cells_read);
+        if wanted == 0 || self.first_matches.is_some_and(|first| MATCHES_FOR_A_NEAR_ONE * first >= matches) {
+            return Vec::new();
+        }
+        self.order.codebook.closest((self.order.space, self.order.point), wanted, is_left)
+    }
+
     /// Whether there is another ring, after the first.
-    pub fn will_go_on(&self, matches: u64) -> bool {
+    fn will_go_on(&self, matches: u64) -> bool {
         self.lack(matches) > 1.0 && !self.order.is_exhausted()
     }
 

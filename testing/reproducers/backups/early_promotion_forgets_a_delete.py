@@ -2,9 +2,8 @@
 """After a planned promotion, a late write with an external version brings back a document that was deleted seconds before the follower began.
 
 Promised (8; API.md): a `_version` carries on across a delete for at least 10 minutes, and a planned promotion loses nothing.
-So such a promotion must keep the version, or be refused and leave the source taking writes.
 
-Cause: a snapshot has no deleted documents' versions, and a promotion did not wait until those have expired.
+Cause: a snapshot had no deleted documents' versions.
 
 Control: the source refuses the same write.
 """
@@ -24,13 +23,9 @@ def body(source):
     follower.up()
     try:
         follower.must("PUT", "/_snapshot/vault", {"type": "fs", "settings": {"location": "vault"}})
-        done = follower.cli("follow", "--repository", "vault", "--dir", follower.dir)
-        assert done.returncode == 0, done.stderr
-        done = follower.cli("promote", "--dir", follower.dir)
-        if done.returncode != 0:
-            assert "forget_deletes" in done.stderr, done.stderr
-            source.must("PUT", "/shop/_doc/2", {"title": "ash"})
-            return False
+        for words in ["follow", "--repository", "vault"], ["promote"]:
+            done = follower.cli(*words, "--dir", follower.dir)
+            assert done.returncode == 0, done.stderr
         return follower.ask(*LATE)[0] != 409 and "the deleted document is back"
     finally:
         follower.kill(*follower.nodes())

@@ -107,6 +107,28 @@ fn a_standing_backlog_is_refused_until_it_has_gone() {
     });
 }
 
+/// Its writes take longer than their target however few they are, so each refusal would lower its limit further.
+#[test]
+fn a_slow_gateway_does_not_go_on_refusing_writes_that_the_cluster_has_room_for() {
+    const PER_SECOND: u32 = 250;
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.expect_overload();
+        let slow = cluster.impose(&[GATEWAY], &[SlowNetwork(Duration::from_millis(110))]);
+        let writes = (0..40 * PER_SECOND).map(|number| async move {
+            sleep(SECOND * number / PER_SECOND).await;
+            let began = Instant::now();
+            simulation.client().write(GATEWAY).await.map(|_| began.elapsed())
+        });
+        let outcomes = join_all(writes).await;
+        let times = Vec::from_iter(outcomes.iter().flatten().copied());
+        let mean = times.iter().sum::<Duration>() / times.len() as u32;
+        let refused_until = SECOND * outcomes.iter().rposition(Result::is_err).unwrap_or(0) as u32 / PER_SECOND;
+        println!("writes took {mean:?}, and the last was refused after {refused_until:?}");
+        assert!(mean > SECOND / 2 && refused_until < 15 * SECOND);
+        cluster.lift(slow);
+    });
+}
+
 /// Each pin makes the catalog longer, and each request waits for the epoch that has changed it.
 #[test]
 fn requests_that_wait_together_do_not_each_fetch_the_catalog() {

@@ -1,9 +1,9 @@
 //! How often epochs are sealed, and how long writes wait for them.
 
 use epochal_model::{Action, Epoch, Expect, Write};
-use epochal_sim::{Shape, Simulation};
+use epochal_sim::{Condition::SlowNetwork, Shape, Simulation};
 use futures::future::{join, join_all};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
@@ -67,9 +67,8 @@ fn a_large_cluster_seals_few_epochs_and_most_writes_catch_the_next() {
     });
 }
 
-/// The first of each pair finds its gateway idle, and leaves at once. This is an open bug: 21 of the 40 pairs are parted.
+/// The first of each pair finds its gateway idle, and leaves at once.
 #[test]
-#[should_panic(expected = "pairs were in different epochs")]
 fn a_write_that_leaves_between_epochs_does_not_make_the_next_miss_one() {
     const QUIET_GATEWAY: usize = 17;
     const PAIRS: u32 = 40;
@@ -84,7 +83,30 @@ fn a_write_that_leaves_between_epochs_does_not_make_the_next_miss_one() {
         let (_, pairs) = join(steady, join_all((0..PAIRS).map(pair))).await;
         let parted = pairs.iter().filter(|epochs| epochs[0] != epochs[1]).count() as u32;
         // It still does if it leaves just in time for an epoch itself.
-        assert!(parted <= PAIRS / 2, "{parted} of {PAIRS} pairs were in different epochs");
+        assert!(parted <= PAIRS / 3, "{parted} of {PAIRS} pairs were in different epochs");
+    });
+}
+
+/// Its batches take longer to be sealed than the leader pauses.
+#[test]
+fn a_distant_gateway_is_in_nearly_every_epoch() {
+    const DISTANT_GATEWAY: usize = 17;
+    let zone = format!("gcd{}", " t".repeat(16));
+    Simulation::run(0, Shape::new([&zone; 3].map(String::as_str)).with_sets(1), async |simulation| {
+        let slow = simulation.cluster.impose(&[DISTANT_GATEWAY], &[SlowNetwork(Duration::from_millis(15))]);
+        let steadily = |gateway| {
+            join_all((0..600).map(move |number| async move {
+                sleep(SECOND * number / 100).await;
+                let began = Instant::now();
+                (simulation.client().write(gateway).await.unwrap(), began.elapsed())
+            }))
+        };
+        let mut distant = join(steadily(GATEWAY), steadily(DISTANT_GATEWAY)).await.1;
+        let (epochs, times): (BTreeSet<_>, Vec<_>) = distant.split_off(200).into_iter().unzip();
+        let all = epochs.last().unwrap().0 - epochs.first().unwrap().0 + 1;
+        let (joined, median) = (epochs.len() as u64, median(times));
+        assert!(joined > all * 3 / 4, "it was in {joined} of {all} epochs, and its median write took {median:?}");
+        simulation.cluster.lift(slow);
     });
 }
 

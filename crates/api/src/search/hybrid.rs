@@ -2,6 +2,7 @@
 //!
 //! The search itself has their union for its query, and that is what is counted, aggregated, highlighted or sorted by fields.
 //! A page by score is taken from the *candidates*: just the fused hits, as a query that gives each its score.
+//! As a rule they are ordered by nothing else, and then that takes no search.
 
 use super::body::SearchBody;
 use super::profile::Searcher;
@@ -12,8 +13,10 @@ use epochal_dsl::meter::Meter;
 use epochal_dsl::pipeline::{self, Fusion};
 use epochal_dsl::query::Hybrid;
 use epochal_dsl::sort;
-use epochal_model::{Bool, Error, Query, Schema, Search, SortBy, SortKey, Total};
+use epochal_model::{Bool, Error, Found, Hit, Query, Schema, Search, Seq, SortBy, SortKey, Total, Value};
+use epochal_search::KnownMatch;
 use futures::future::{try_join, try_join_all};
+use std::collections::BTreeMap;
 
 /// Several hits may collapse into one, so unless it is told it fuses so many for each place on the page.
 const DEPTH_FOR_A_GROUP: u64 = 10;
@@ -34,6 +37,14 @@ pub struct Fused {
     pub union: Query,
     pub candidates: Query,
     pub total: Total,
+    matches: Vec<KnownMatch>,
+}
+
+impl Fused {
+    /// The answer to a search for the candidates, unless it has to be run.
+    pub fn answer(&self, search: &Search) -> Option<Found> {
+        KnownMatch::suffices_for(search).then(|| KnownMatch::answer(search, &self.matches))
+    }
 }
 
 pub fn refuse(what: &str) -> Failure {
@@ -124,8 +135,15 @@ impl Fuser {
             count if count > count_up_to => Total::MoreThan(count_up_to),
             count => Total::Exactly(count),
         });
+        let hits = BTreeMap::from_iter(best.iter().flat_map(|found| &found.hits).map(|hit| (hit.seq, hit)));
+        let known = |&(seq, score): &(Seq, f32)| {
+            let Hit { slot, sort, .. } = hits[&seq];
+            let Some(Value::Number(seq_no)) = sort[1] else { unreachable!("every version has one") };
+            KnownMatch { seq, slot: *slot, seq_no, score }
+        };
+        let matches = scores.iter().map(known).collect();
         // The union gives them lists to be driven by.
-        Ok(Fused { candidates: filtered(Query::Versions(scores), union.clone()), union, total })
+        Ok(Fused { candidates: filtered(Query::Versions(scores), union.clone()), union, total, matches })
     }
 }
 

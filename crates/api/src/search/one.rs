@@ -78,7 +78,10 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
     }
     let page = Page::new(&searcher, body, &search.query, for_hits, &rescorers, for_plan)?;
     let hits = async {
-        let Some(collapse) = &mut collapse else { return page.find().await };
+        let Some(collapse) = &mut collapse else {
+            let known = fused.as_ref().and_then(|fused| fused.answer(for_hits));
+            return if let Some(found) = known { Ok(found) } else { page.find().await };
+        };
         let search = async {
             collapse.search(&Narrower::new(&searcher, &index, body, &for_hits.query, outer())?, for_hits).await
         };

@@ -1,6 +1,8 @@
 //! A leader is replaced quickly when it must be, and not otherwise.
 
-use epochal_consensus::ProposeError;
+use std::time::Duration;
+
+use epochal_consensus::{ProposeError, Standing};
 use epochal_platform::sim::{Machine, World};
 use futures::future::join;
 
@@ -175,4 +177,45 @@ fn a_leader_that_steps_down_has_a_successor_without_waiting_for_an_election() {
             cluster.commit(3).await;
         }
     });
+}
+
+/// The most time that any of some seeds takes from when both followers have given up their leader until one of them leads.
+fn longest_election(seeds: u64, strike: impl AsyncFn(&Cluster, usize)) -> Duration {
+    let of_seed = |seed| {
+        World::run(seed, async |world| {
+            let cluster = Cluster::found(world, 3).await;
+            let [leader, first, second] = cluster.line().await;
+            cluster.reach_version_10();
+            let is_over = || cluster.leads(first) || cluster.leads(second);
+            let has_given_up = |it| cluster.standing(it) != Some(Standing::Following(Some(leader)));
+            let watch = async {
+                cluster.until("both give it up", || has_given_up(first) && has_given_up(second)).await;
+                cluster.until("a follower takes over", is_over).await
+            };
+            join(watch, strike(&cluster, leader)).await.0
+        })
+    };
+    (0..seeds).map(of_seed).max().unwrap()
+}
+
+/// Their messages take longer than the second in line waits for the first.
+#[test]
+fn followers_that_campaign_at_once_do_not_split_the_vote() {
+    let longest = longest_election(50, async |cluster, leader| {
+        slow_down(&cluster.machines, 4).await;
+        cluster.machines[leader].kill();
+    });
+    assert!(longest < SECOND, "{longest:?}");
+}
+
+/// Each stops listening at a moment of its own, which can undo their order.
+#[test]
+fn the_followers_of_a_slow_leader_do_not_split_the_vote() {
+    let longest = longest_election(300, async |cluster, leader| {
+        cluster.machines.iter().for_each(|machine| machine.set_network_delay(5 * MILLISECOND));
+        tokio::time::sleep(cluster.world.below(250) as u32 * MILLISECOND).await;
+        cluster.machines[leader].set_network_delay((150 + cluster.world.below(150) as u32) * MILLISECOND);
+        tokio::time::sleep(5 * SECOND).await;
+    });
+    assert!(longest < SECOND, "{longest:?}");
 }

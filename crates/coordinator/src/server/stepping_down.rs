@@ -9,7 +9,7 @@ use epochal_consensus::{Seating, Standing, VACATE_AFTER};
 use epochal_model::Epoch;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A node that can reach a member has connected and reported within this.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(600);
@@ -21,21 +21,28 @@ const ASK_AGAIN: Duration = Duration::from_millis(50);
 impl Coordinator {
     /// Prepares for this member's stop. If it leads, it has another take over, and waits a moment for that.
     pub async fn hand_over(&self) {
-        if timeout(MAX_RESEATING, self.until_seats_are_settled()).await.is_err() {
-            tracing::warn!("this member stops while another's seat is being vacated or given back");
-        }
+        let deadline = Instant::now() + MAX_RESEATING;
+        let mut is_settled = timeout_at(deadline, self.until_seats_are_settled()).await.is_ok();
         if self.leader() == Some(self.me) && self.members.len() > 1 {
             self.consensus.step_down();
             let mut standing = self.standing.clone();
             if timeout(MAX_HANDOVER, standing.wait_for(|it| matches!(it, Standing::Following(Some(_))))).await.is_ok() {
                 tracing::info!("this member has handed the lead over");
+            } else {
+                // The successor may have fallen silent just now.
+                is_settled = timeout_at(deadline + MAX_HANDOVER, self.until_seats_are_settled()).await.is_ok();
             }
+        }
+        if !is_settled {
+            tracing::warn!("this member stops while another's seat is being vacated or given back");
         }
     }
 
     /// This member could not come back beside a silent peer that still has its seat. And a peer without one could not stand in for it.
     async fn until_seats_are_settled(&self) {
-        while self.leader().is_some() {
+        // It waits without a leader too, since a silent one is followed by an election.
+        let takes_part = || !matches!(*self.standing.borrow(), Standing::Recovering | Standing::Failed(_));
+        while takes_part() {
             let others = (0..self.members.len()).filter(|&seat| seat != self.me);
             let is_silent = async |seat: usize| {
                 let answer = timeout(MEMBER_TIMEOUT, self.rpc.call(&self.members[seat], &ReadOverview(u64::MAX))).await;

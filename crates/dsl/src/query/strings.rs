@@ -8,6 +8,7 @@ use super::wanted::{Fuzziness, Manner, Wanted, lengths_for};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, FieldId, Query};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -169,6 +170,8 @@ impl Compiler<'_> {
                 (1, true) if number == 1 => return Ok(begun_by(words.remove(0))),
                 (1, true) => begun_by(words.remove(0)),
                 (1, false) => Query::Term(field, words.remove(0)),
+                // Lucene counts a word twice if a stemmer has made two synonyms alike.
+                (_, false) if self.meter.cluster_version >= ClusterVersion::V10 => Query::Synonyms(field, words),
                 (_, false) => Query::Synonyms(field, BTreeSet::from_iter(words).into_iter().collect()),
                 (_, true) => {
                     let should = words.into_iter().map(|word| Query::beginning_with(field, word)).collect();

@@ -52,6 +52,8 @@ pub struct Security {
     #[arg(long, requires = "secrets")]
     #[serde(skip_serializing_if = "Not::not")]
     pub insecure_http: bool,
+    // Lets clients without keys come through a proxy. Empty, since a web page can use any public name that leads here. Give
+    // the names that are your own. There is no gain to measure. See journal/bugs/v8-k35-a-proxy-needed-insecure.md.
     /// A name by which clients without keys may reach this node, such as a proxy's, or a pattern with `*`. Other public names are refused, even with --insecure. May be repeated
     #[arg(long = "allow-host", value_name = "NAME")]
     #[serde(skip_serializing_if = "Vec::is_empty")]

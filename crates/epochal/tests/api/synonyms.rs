@@ -125,6 +125,20 @@ fn the_end_of_a_text_fills_several_gaps_of_an_unfinished_shingle() {
 }
 
 #[test]
+fn an_unfinished_phrase_of_shingles_finds_a_text_that_ends_in_a_synonym() {
+    let server = Server::start();
+    let field = json!({"type": "search_as_you_type", "analyzer": "graph"});
+    let (last, followed) = ("a small bedside table", "a small bedside table lamp");
+    load(&server.client(), field, &[last, followed, "a small bedside lamp and a bedside table"]);
+    for (suffix, text) in
+        [("._2gram", "small bedside t"), ("._2gram", "a small bedside t"), ("._3gram", "a small bedside t")]
+    {
+        assert_eq!(found(&server.client(), "match_phrase_prefix", suffix, json!(text)), [last, followed], "{suffix}");
+    }
+    assert_eq!(found(&server.client(), "match_phrase_prefix", "", json!("a small bedside t")), [last, followed]);
+}
+
+#[test]
 fn the_end_of_a_shorter_synonym_leaves_no_gap_among_shingles() {
     let server = Server::start();
     let field = json!({"type": "search_as_you_type", "analyzer": "standard", "search_analyzer": "graph"});
@@ -270,4 +284,34 @@ fn a_phrase_keeps_the_gap_after_a_synonym_of_several_words() {
     load_with_stems(&client);
     let answer = client.post("/shop/_search", json!({"query": {"match_phrase": {"other": STEMMED[4]}}})).ok();
     assert_eq!(Vec::from_iter(hits(&answer).iter().map(|hit| &hit["_id"])), [STEMMED[4]]);
+}
+
+/// The stemmer makes `tv` of two of the synonyms. The scores are those of OpenSearch 3.9.
+#[test]
+fn a_prefix_counts_two_synonyms_with_one_stem_twice() {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym_graph", "synonyms": ["tv, tvs, television set"]}},
+        "analyzer": {"shop": {"tokenizer": "standard", "filter": ["same", "porter_stem"]}},
+    });
+    let field = |kind| json!({"type": kind, "analyzer": "english", "search_analyzer": "shop"});
+    let properties = json!({"title": field("text"), "box": field("search_as_you_type")});
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    let texts = ["oak tv stand", "sofa", "oak television set", "oak rug stand", "tvx"];
+    let lines = texts.iter().flat_map(|it| [json!({"index": {"_id": it}}), json!({"title": it, "box": it})]);
+    assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+
+    let analyzed = json!({"query": "tv*", "fields": ["title"], "analyze_wildcard": true});
+    for (query, expected) in [
+        (json!({"simple_query_string": analyzed}), 0.7860),
+        (json!({"query_string": analyzed}), 0.7860),
+        (json!({"match_phrase_prefix": {"title": "tv"}}), 3.1442),
+        (json!({"match_phrase_prefix": {"box": "television set"}}), 2.0685),
+        (json!({"match_phrase_prefix": {"title": "oak tv"}}), 2.4074),
+    ] {
+        let answer = client.post("/shop/_search", json!({"query": query})).ok();
+        let score = hits(&answer).iter().find(|hit| hit["_id"] == texts[0]).and_then(|hit| hit["_score"].as_f64());
+        assert!((score.unwrap_or(0.0) - expected).abs() < 1e-4, "{query}: {score:?}");
+    }
 }

@@ -143,7 +143,12 @@ impl Server {
 
     /// Any program, passing for the build whose newest version is this, on a copy of a data directory or on none.
     pub fn start_program(program: &Path, version: ClusterVersion, data: Option<&Path>) -> Server {
-        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+        Server::start_on(Ports::claim(), program, version, data)
+    }
+
+    /// The same, on these ports.
+    pub fn start_on(ports: Ports, program: &Path, version: ClusterVersion, data: Option<&Path>) -> Server {
+        let dir = TempDir::new().unwrap();
         data.inspect(|data| copy_files(data, &dir.path().join("data")));
         let process = Server::spawn(program, &ports, dir.path(), version);
         let mut server = Server { process, ports, dir, program: program.into(), version };

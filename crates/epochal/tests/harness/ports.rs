@@ -5,8 +5,10 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 const BLOCK: u16 = 32;
+/// The fixtures name ports from here up to `RANGE`. A copy of one that ran there would be the original to every other copy.
+const OF_FIXTURES: u16 = 24_000;
 /// Below the range from which the kernel picks ports for outgoing connections.
-const RANGE: std::ops::Range<u16> = 24_000..32_000;
+const RANGE: std::ops::Range<u16> = OF_FIXTURES + 3 * BLOCK..32_000;
 
 /// Enough consecutive free ports for 15 nodes.
 pub struct Ports {
@@ -22,6 +24,11 @@ impl Ports {
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
         RANGE.step_by(BLOCK.into()).find_map(Ports::try_claim).expect("a free block of ports")
+    }
+
+    /// For writing one.
+    pub fn for_a_fixture() -> Ports {
+        Ports::wait_for(OF_FIXTURES)
     }
 
     /// The block that begins here. Other tests have ten minutes to let go of it.

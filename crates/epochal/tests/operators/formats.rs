@@ -4,7 +4,8 @@
 //! directory, once. Those of earlier versions need the last release's program, so `tests/releases` has them.
 
 use crate::harness::{
-    DELETED, FLUSHED, LOGGED, Server, copy_files, fixture, listing, search_write_and_upgrade, wait_until,
+    DELETED, FLUSHED, LOGGED, Ports, Server, copy_files, fixture, listing, search_write_and_upgrade, this_build,
+    wait_until,
 };
 use epochal_compat::{ClusterVersion, Supported};
 use serde_json::json;
@@ -26,6 +27,17 @@ fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
 }
 
 #[test]
+fn a_directory_of_the_last_release_starts_while_another_cluster_has_its_former_address() {
+    let (mut first, moved) = (Server::start_at(last_release()), tempfile::tempdir().unwrap());
+    first.client().put("/shop/_doc/1", listing(1)).ok();
+    first.kill();
+    copy_files(&first.data(), moved.path());
+    std::fs::remove_dir_all(first.data()).unwrap();
+    first.upgrade();
+    assert_eq!(Server::start_from(moved.path()).client().get("/shop/_count").ok()["count"], 1);
+}
+
+#[test]
 #[ignore = "it writes the fixtures"]
 fn write_a_directory_of_the_unreleased_version() {
     if ClusterVersion::NEWEST > last_release() {
@@ -34,7 +46,7 @@ fn write_a_directory_of_the_unreleased_version() {
 }
 
 fn write_directory(version: ClusterVersion) {
-    let mut server = Server::start_at(version);
+    let mut server = Server::start_on(Ports::for_a_fixture(), this_build(), version, None);
     let client = server.client();
     let properties = json!({"title": {"type": "text"}, "colour": {"type": "keyword"}, "price": {"type": "long"}});
     client.put("/shop", json!({"mappings": {"properties": properties}, "aliases": {"current": {}}})).ok();

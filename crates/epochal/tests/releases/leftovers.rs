@@ -9,8 +9,9 @@ use crate::{LAST, release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::{Value, json};
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 const CURE: &str = "`epochal prepare-upgrade ";
 
@@ -75,6 +76,29 @@ fn an_idle_node_is_refused_for_its_logs_until_it_has_been_prepared() {
     assert_eq!(catalog(), before);
     server.upgrade();
     assert_eq!(client.get("/shop/_count?q=title:oak").ok()["count"], 1);
+}
+
+/// A node writes the new version into its directory only a moment after the upgrade is finished. A frozen one has yet to.
+#[test]
+fn a_directory_that_has_yet_to_name_the_clusters_version_is_waited_for() {
+    let cluster = Cluster::unstarted();
+    let last = |arguments: &[&str]| run(Command::new(release(LAST)), &cluster, arguments);
+    let port = format!("--port={}", cluster.ports.first);
+    run(passing_for(&release(LAST), ClusterVersion::V8), &cluster, &["cluster", "up", &port]);
+    let (client, late) = (cluster.client(0), &cluster.data()[2]);
+    last(&["cluster", "restart"]);
+    assert_refused(prepare(&client, late), "finish-upgrade");
+
+    cluster.freeze(2);
+    wait_until("the upgrade is finished", || client.send("POST", "/_epochal/upgrade/finish", "").status == 200);
+    let mut command = epochal();
+    command.arg("prepare-upgrade").arg(late).args(["--url", &client.url]).stderr(Stdio::piped());
+    let mut preparing = command.spawn().unwrap();
+    let mut lines = BufReader::new(preparing.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first = lines.next();
+    cluster.thaw(2);
+    let rest = Vec::from_iter(lines);
+    assert!(preparing.wait().unwrap().success(), "{first:?} {rest:?}");
 }
 
 #[test]

@@ -8,8 +8,9 @@
 //!
 //! A read's refusal counts for that only while the backlog is at least half full on average. Clients leave a gateway that refuses them, and
 //! all go to the next. Their bursts would otherwise keep every gateway refusing for ever, though each is idle most of the time.
-//! The limit for writes is half a second's worth, which has room for such bursts.
+//! The limit for writes is half a second's worth, which has room for such bursts. It is raised where refusing them [does not help](super::patience).
 
+use crate::admission::patience::{Patience, Span, Standing};
 use crate::tuning::backlog::{
     DRAINING, MAX_WORK, MILD, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
 };
@@ -37,12 +38,16 @@ pub(crate) struct Backlog {
     /// Likewise during the first period above the limit.
     first_look: usize,
     shedding_until: Duration,
+    patience: Patience,
 }
 
 struct Period {
     began: Duration,
     finished: u32,
     min_in_hand: usize,
+    /// As in a [`Span`].
+    waited: Duration,
+    entered: u32,
 }
 
 impl Backlog {
@@ -55,11 +60,12 @@ impl Backlog {
             mean_in_hand: (0.0, now),
             finished_per_second: 0.0,
             latest_rate: 0.0,
-            period: Period { began: now, finished: 0, min_in_hand: 0 },
+            period: Period { began: now, finished: 0, min_in_hand: 0, waited: Duration::ZERO, entered: 0 },
             standing: 0,
             last_look: 0,
             first_look: 0,
             shedding_until: Duration::ZERO,
+            patience: Patience::default(),
         }
     }
 
@@ -106,10 +112,12 @@ impl Backlog {
         let (mean, until) = &mut self.mean_in_hand;
         let elapsed = now.saturating_sub(std::mem::replace(until, now));
         *mean += elapsed.div_duration_f64(RATE_MEMORY).min(1.0) * (self.in_hand as f64 - *mean);
+        self.period.waited += elapsed * self.in_hand as u32;
     }
 
     pub fn enter(&mut self) {
         self.in_hand += 1;
+        self.period.entered += 1;
     }
 
     /// A request is no longer in hand, though it was not finished.
@@ -128,7 +136,8 @@ impl Backlog {
     /// Some work has got done, so the cluster is not stalled.
     pub fn see_progress(&mut self, now: Duration) {
         if now >= self.period.began + PERIOD {
-            let next = Period { began: now, finished: 0, min_in_hand: self.in_hand };
+            let next =
+                Period { began: now, finished: 0, min_in_hand: self.in_hand, waited: Duration::ZERO, entered: 0 };
             let ended = std::mem::replace(&mut self.period, next);
             self.judge(&ended, now);
         }
@@ -136,6 +145,11 @@ impl Backlog {
 
     fn judge(&mut self, period: &Period, now: Duration) {
         let length = now - period.began;
+        if self.may_surge {
+            let span =
+                Span { length, waited: period.waited, passed: f64::from(period.entered + period.finished) / 2.0 };
+            self.patience.observe(span, self.standing_in(period, now), self.target, now);
+        }
         let weight = length.div_duration_f64(RATE_MEMORY).min(1.0);
         self.latest_rate = f64::from(period.finished) / length.as_secs_f64();
         self.finished_per_second += weight * (self.latest_rate - self.finished_per_second);
@@ -156,13 +170,27 @@ impl Backlog {
         }
     }
 
+    fn standing_in(&self, period: &Period, now: Duration) -> Standing {
+        if self.is_shedding(now) && period.min_in_hand <= self.limit() {
+            if self.limit() == self.min_limit { Standing::HeldToTheLeast } else { Standing::Held }
+        } else if self.is_shedding(now) || self.in_hand > self.limit_for(self.target) {
+            Standing::Slow
+        } else {
+            Standing::Quick
+        }
+    }
+
     fn is_surging(&self, in_hand: usize) -> bool {
         let max_in_hand = self.finishing_rate() * MAX_WORK.as_secs_f64();
         self.may_surge && in_hand as f64 > max_in_hand.max(SURGING * self.first_look as f64)
     }
 
     fn limit(&self) -> usize {
-        self.min_limit.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
+        self.limit_for(self.patience.room(self.target))
+    }
+
+    fn limit_for(&self, time: Duration) -> usize {
+        self.min_limit.max((self.finished_per_second * time.as_secs_f64()) as usize)
     }
 }
 

@@ -6,6 +6,7 @@
 //! That goes for the reads that groups refuse too, once those [`Refusals`] are widespread.
 
 mod backlog;
+mod patience;
 mod refusals;
 pub mod starts;
 pub mod turns;

@@ -61,7 +61,7 @@ impl Reader {
 
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
-        self.scan_between(index, partition, (from, None), None).await
+        self.scan_between(index, partition, (from, None), None, false).await
     }
 
     /// The same with a smaller page, for a copy that is to take the index's place. It also has the
@@ -82,17 +82,19 @@ impl Reader {
     }
 
     /// The same, of the versions below a second one if that is given. Such a page has no `next` once it has them all.
+    /// It has those deletes only if they are asked for.
     pub async fn scan_between(
         &self,
         index: &Index,
         partition: PartitionId,
         (from, below): (Seq, Option<Seq>),
         max_bytes: Option<usize>,
+        has_deletes: bool,
     ) -> Result<Page, Error> {
         self.require_all_documents("a scan")?;
         let (max_bytes, below) = (Since(max_bytes), Since(below));
-        let request =
-            Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, to_mirror: Since(None) };
+        let to_mirror = Since(has_deletes.then_some(self.epoch));
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from, max_bytes, below, to_mirror };
         self.ask(ReplicaSet::Partition(partition), &request, Hedge::LateDownload).await
     }
 

@@ -160,6 +160,8 @@ struct Latest {
     ticks: u32,
     /// Once cut off, the newest view that the replicas in reach hold. They may have been the third, which is behind.
     held: Option<View>,
+    /// By the host's clock, when the next round is overdue. Only a pause of this process gets there with few `ticks`.
+    next_due: Duration,
 }
 
 impl Watermarks {
@@ -200,6 +202,11 @@ impl Watermarks {
     pub fn is_connected(&self) -> bool {
         let latest = self.latest.borrow();
         latest.view.is_some() && latest.ticks < TICKS_UNTIL_CUT_OFF
+    }
+
+    /// Likewise, but not after a pause of this process, in which it may have been cut off, until a round has shown otherwise.
+    pub fn is_surely_connected(&self) -> bool {
+        self.is_connected() && self.host.now() < self.latest.borrow().next_due
     }
 
     /// A view of everything that was acknowledged or read before this call.
@@ -376,7 +383,9 @@ impl Watermarks {
             let lower = latest.view.as_ref().filter(|last| last.epoch < view.epoch);
             has_risen = lower.is_some();
             let before = lower.map(|last| (latest.round, last.epoch)).or(latest.before);
-            *latest = Latest { round, view: Some(view), before, guess, ticks: 0, held: None };
+            // This round is timed by its ticks too, since its answers may have lain in a socket through a pause.
+            let next_due = view.asked + TICK * (latest.ticks + 1) + IDLE_ROUND + TICK * TICKS_UNTIL_CUT_OFF;
+            *latest = Latest { round, view: Some(view), before, guess, ticks: 0, held: None, next_due };
         });
         if has_risen {
             self.upsets.send_replace(());

@@ -73,7 +73,9 @@ impl Shared {
             Err(Stop::Refused(Error { kind: ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, .. })) | Ok(()) => {}
             Err(stop) => return stop,
         }
-        refusal.kind.because(format!("{refusal}. An earlier attempt with this key may have been applied")).into()
+        // No client retries a 403, which says that nothing was applied.
+        let kind = if refusal.kind == ErrorKind::Forbidden { ErrorKind::Unavailable } else { refusal.kind };
+        kind.because(format!("{refusal}. An earlier attempt with this key may have been applied")).into()
     }
 
     async fn refresh_roster_after(&self, arrived: Instant) {

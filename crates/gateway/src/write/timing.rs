@@ -6,12 +6,14 @@
 //!
 //! The last batch may not have been sealed by then: staging is slow, or it left between two departures since no request had been
 //! waiting. The next leaves all the same, at the time that the pace of recent epochs suggests. Otherwise the gateway would be in only
-//! every second epoch.
+//! every second epoch. The leader does not wait for a gateway that runs out of requests, so that one leaves a little sooner.
 //!
 //! While the leader is in haste, a batch leaves once the last has been answered and its clients have come back. All clients then
 //! share each epoch, and no sync of one epoch waits behind another's.
 
-use crate::tuning::batches::{MIN_PERIOD_TO_OVERLAP, STAGINGS_REMEMBERED, WAIT_FOR_ANSWERS, WAIT_FOR_CLIENTS};
+use crate::tuning::batches::{
+    MIN_PERIOD_TO_OVERLAP, SLACK_IF_QUIET, STAGINGS_REMEMBERED, WAIT_FOR_ANSWERS, WAIT_FOR_CLIENTS,
+};
 use epochal_model::Epoch;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, time::Duration};
@@ -82,7 +84,8 @@ impl Timing {
         let earliest = if is_on_time { now + period / 2 } else { now };
         let departure = self.departure(next_seal)?;
         let periods = earliest.saturating_duration_since(departure).div_duration_f64(period).ceil();
-        Some(departure + period.mul_f64(periods))
+        let slack = if is_on_time { 0.0 } else { SLACK_IF_QUIET };
+        (departure + period.mul_f64(periods)).checked_sub(period.mul_f64(slack))
     }
 
     /// The mean time from one epoch to the next.

@@ -9,19 +9,19 @@ use futures::future::{join_all, join4};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-const REPLICATION: &str = "/_plugins/_replication/_all";
+pub const REPLICATION: &str = "/_plugins/_replication/_all";
 /// All that a search can tell of its hits. They all tie.
 const WHOLE_HITS: &str = r#"{"size": 1000, "version": true, "seq_no_primary_term": true}"#;
 const COUNT_UP: &str = r#"{"script": {"source": "ctx._source.n += 1"}, "upsert": {"n": 1}}"#;
 
-async fn follow(follower: &Rig<'_>, body: Json) {
+pub async fn follow(follower: &Rig<'_>, body: Json) {
     add_plain_vault(follower).await;
     let start =
         Json::from_iter(body.as_object().unwrap().clone().into_iter().chain([("leader_alias".into(), "vault".into())]));
     follower.must(&format!("PUT {REPLICATION}/_start"), start).await;
 }
 
-async fn status(rig: &Rig<'_>) -> Json {
+pub async fn status(rig: &Rig<'_>) -> Json {
     rig.get(&format!("{REPLICATION}/_status")).await
 }
 
@@ -29,19 +29,18 @@ async fn present_epoch(rig: &Rig<'_>) -> u64 {
     rig.get("/_count?min_epoch=0").await["epoch"].as_u64().unwrap()
 }
 
-async fn await_sync(source: &Rig<'_>, follower: &Rig<'_>) {
+pub async fn await_sync(source: &Rig<'_>, follower: &Rig<'_>) {
     follower.get(&format!("/_count?min_epoch={}", present_epoch(source).await)).await;
 }
 
-async fn promote(follower: &Rig<'_>, is_forced: bool) -> (u64, bool) {
-    let order = json!({"force": is_forced, "forget_deletes": true});
-    let done = follower.must(&format!("POST {REPLICATION}/_stop"), order).await;
+pub async fn promote(follower: &Rig<'_>, is_forced: bool) -> (u64, bool) {
+    let done = follower.must(&format!("POST {REPLICATION}/_stop"), json!({"force": is_forced})).await;
     assert_eq!(status(follower).await["promoted"], json!({"epoch": done["epoch"], "lossless": done["lossless"]}));
     (done["epoch"].as_u64().unwrap(), done["lossless"] == true)
 }
 
 /// The simulation ends with writes to the first cluster.
-async fn lift_fence(source: &Rig<'_>) {
+pub async fn lift_fence(source: &Rig<'_>) {
     remove_vault(source).await;
     source.must(&format!("POST {REPLICATION}/_stop"), json!({"force": true})).await;
 }
@@ -111,7 +110,7 @@ async fn sample(follower: &Rig<'_>, sellers: &Sellers) -> Vec<[(u64, Contents); 
     let (mut samples, mut seen) = (Vec::new(), 0);
     while !sellers.must_stop.get() {
         let answers = follower.must(&format!("POST /_msearch?min_epoch={seen}"), &searches).await["responses"].take();
-        if answers.as_array().unwrap().iter().all(|answer| answer["status"].as_u64() < Some(429)) {
+        if !answers.as_array().unwrap().iter().any(|answer| answer["status"] == 429 || answer["status"] == 503) {
             let both = [0, 1].map(|place| contents_of(&answers[place]));
             assert!(
                 seen <= both[0].0 && both[0].0 == both[1].0 && answers[0]["stale"] == true,
@@ -257,6 +256,45 @@ fn a_follower_has_the_very_definitions_and_answers_of_its_source() {
     });
 }
 
+/// An index for each rule, at the root and in an object, has a document with fields that it ignored, and then gets that rule.
+async fn tighten(source: &Rig<'_>, prefix: &str) {
+    for rule in ["strict", "strict_allow_templates", "false_allow_templates", "true"] {
+        for (place, kind) in [("root", "object"), ("inner", "object"), ("nested", "nested")] {
+            let index = format!("{prefix}-{rule}-{place}");
+            let mapping = |of_root: &str, of_seller: &str, name: &str| {
+                let seller = json!({"type": kind, "dynamic": of_seller, "properties": {"id": {"type": "long"}}});
+                json!({"dynamic": of_root, "properties": {"seller": seller, name: {"type": "text"}}})
+            };
+            source.must(&format!("PUT /{index}"), json!({"mappings": mapping("false", "false", "note")})).await;
+            let document = json!({"title": "oak", "size": 7, "seller": {"id": 1, "name": "Ann"}});
+            source.must(&format!("PUT /{index}/_doc/1"), document).await;
+            let (of_root, of_seller) = if place == "root" { (rule, "false") } else { ("false", rule) };
+            source.must(&format!("PUT /{index}/_mapping"), mapping(of_root, of_seller, "title")).await;
+            source.must(&format!("PUT /{index}/_doc/2"), json!({"title": "oak"})).await;
+            source.insist(&format!("POST /{index}/_update/1"), r#"{"doc": {"note": "old"}}"#).await;
+        }
+    }
+}
+
+#[test]
+fn a_follower_takes_documents_from_before_their_index_refused_unknown_fields() {
+    for_seeds(2, shape, async |source| {
+        tighten(source, "loaded").await;
+        add_hourly_vault(source).await;
+        source
+            .with_successor(async |follower| {
+                follow(follower, json!({})).await;
+                assert_alike(source, follower, "the load").await;
+                tighten(source, "replayed").await;
+                assert_alike(source, follower, "the replay").await;
+                promote(follower, false).await;
+                assert_eq!(follower.insist("PUT /loaded-strict-root/_doc/3", r#"{"size": 7}"#).await.0, 400);
+            })
+            .await;
+        lift_fence(source).await;
+    });
+}
+
 #[test]
 fn a_follower_whose_stream_breaks_loads_again_and_answers_meanwhile() {
     for_seeds_within(3600 * SECOND, 2, shape, async |source| {
@@ -302,9 +340,9 @@ fn a_follower_whose_stream_breaks_loads_again_and_answers_meanwhile() {
                     follower.must("DELETE /_search/point_in_time/_all", "").await;
                     shop.must_stop.set(true);
                 };
-                for [of_shop, of_old] in
-                    &join3(sample(follower, &shop), shop.edit(source, "shop", DOCUMENTS), operate).await.0
-                {
+                let samples = join3(sample(follower, &shop), shop.edit(source, "shop", DOCUMENTS), operate).await.0;
+                assert!(std::collections::BTreeSet::from_iter(samples.iter().map(|it| it[0].0)).len() > 3);
+                for [of_shop, of_old] in &samples {
                     shop.assert_made(DOCUMENTS, of_shop);
                     old.assert_made(DOCUMENTS, of_old);
                 }
@@ -405,8 +443,8 @@ fn a_forced_promotion_keeps_just_the_epoch_that_it_names_and_fences_the_source_o
                     sleep(SECOND * source.below(3000) as u32 / 1000).await;
                     source.bucket.cut_off_all(source.cluster.shape.nodes());
                     sleep(3 * SECOND).await;
-                    let stop = format!("POST {REPLICATION}/_stop?timeout=10s");
-                    let (answered, _) = try_once(follower, &stop, None, r#"{"forget_deletes":true}"#).await;
+                    let (answered, _) =
+                        try_once(follower, &format!("POST {REPLICATION}/_stop?timeout=10s"), None, "").await;
                     assert!(answered == 500 && status(follower).await["status"] == "PROMOTING");
                     let promoted = follower.under_faults(promote(follower, true)).await;
                     sellers.must_stop.set(true);
@@ -512,28 +550,6 @@ fn a_follower_refuses_writes_and_reads_that_do_not_allow_for_it_and_pins_its_sou
                 );
                 follower.must("DELETE /_search/point_in_time/_all", "").await;
                 promote(follower, false).await;
-            })
-            .await;
-        lift_fence(source).await;
-    });
-}
-
-#[test]
-fn a_planned_promotion_is_refused_until_the_deletes_before_the_snapshot_have_lapsed() {
-    for_seeds_within(1800 * SECOND, 1, shape, async |source| {
-        source.load("shop", 3).await;
-        add_hourly_vault(source).await;
-        source
-            .with_successor(async |follower| {
-                let stop = format!("POST {REPLICATION}/_stop");
-                follow(follower, json!({})).await;
-                await_sync(source, follower).await;
-                for wait in [500, 120] {
-                    let refused = refusal(follower, &stop, "").await;
-                    assert!(refused.starts_with("409") && refused.contains("[forget_deletes]"), "{refused}");
-                    sleep(wait * SECOND).await;
-                }
-                assert_eq!(follower.must(&stop, "").await["lossless"], true);
             })
             .await;
         lift_fence(source).await;

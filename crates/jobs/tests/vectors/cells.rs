@@ -54,13 +54,18 @@ impl<'a> Cells<'a> {
         if self.regions.iter().any(|it| it.1) { 1024.min(4 * self.size as usize) } else { 1024 }
     }
 
+    /// A filter on terms that leaves no more is narrow.
+    pub fn narrow(&self) -> usize {
+        if self.regions.iter().any(|it| it.1) { 64 * self.size as usize } else { 0 }
+    }
+
     /// Those that a search for `k` reads, each with its cosine, if its matches are in these, and it needs so many.
     pub fn read(
         &self,
         (space, query): (Space, &Point),
         k: usize,
         least: usize,
-        matches: &[Cell],
+        (matches, is_narrow): (&[Cell], bool),
     ) -> BTreeMap<Cell, f32> {
         let closeness = |centroid: &[u8]| {
             let mut one = Vec::new();
@@ -96,9 +101,23 @@ impl<'a> Cells<'a> {
             let needed = (least as f64).max(if is_far { 1.5 * self.size * first } else { 0.0 });
             let lack = if found == 0.0 { f64::INFINITY } else { by_share.max(needed / found) };
             if lack <= 1.0 || read.len() > self.regions.iter().map(|it| it.0.cells.len()).sum() {
-                return read;
+                break;
             }
             wanted = (wanted * (1.25 * lack).min(if is_far { 1.5 } else { 4.0 })).ceil();
         }
+        if is_narrow && 4.0 * in_first.unwrap() < matches.iter().filter(|&&cell| cell != Cell::NONE).count() as f64 {
+            let mut cells = Vec::new();
+            for (region, _) in &self.regions {
+                let all = region.cells.iter().enumerate().filter(|(_, cell)| matches.contains(cell));
+                cells.extend(all.map(|(place, &cell)| (closeness(region.centroid_of(place)), cell)));
+            }
+            cells.sort_by(|a, b| b.0.0.total_cmp(&a.0.0));
+            for ((_, cosine), cell) in cells {
+                if read.keys().filter(|cell| matches.contains(cell)).count() < 2 * first as usize {
+                    read.insert(cell, cosine);
+                }
+            }
+        }
+        read
     }
 }

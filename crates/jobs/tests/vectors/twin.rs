@@ -31,6 +31,8 @@ pub struct Question {
     pub vector: Vec<f32>,
     pub k: usize,
     pub max_price: Option<u64>,
+    /// Whether the search that was sent had a filter on terms beside that, which every document passes.
+    pub has_terms: bool,
     /// Whether `picture` is nested objects, each with a vector in `detail`. The form is then a `knn` alone.
     pub is_nested: bool,
 }
@@ -174,7 +176,9 @@ impl Question {
                 return best_of(&mut scores.keys().copied()).into_iter().collect();
             }
             let matches = Vec::from_iter(postings.iter().map(|(.., (cell, _))| *cell));
-            let (read, mut all) = (cells.read((space, &query), k, 2 * least_compared + 1, &matches), Vec::new());
+            let is_narrow = self.has_terms && scores.len() <= cells.narrow();
+            let read = cells.read((space, &query), k, 2 * least_compared + 1, (&matches, is_narrow));
+            let mut all = Vec::new();
             for (id, point, (cell, centroid)) in postings.iter().filter(|it| read.contains_key(&it.2.0)) {
                 let mut bound = Vec::from_iter((self.is_nested && *cell == Cell::FIRST).then_some(f64::MAX));
                 estimator.append_bounds(read[cell], &point.code(*centroid), &mut bound);

@@ -11,6 +11,7 @@ use crate::order;
 use crate::phrase::{NumberedPhrase, PhraseList, with_words};
 use crate::place::Place;
 use crate::score::{Bm25, PhraseScore, Score, times};
+use crate::shortcut::Shortcut;
 use crate::step::{Expansion, Terms};
 use crate::tree::Tree;
 use epochal_compat::Since;
@@ -98,6 +99,10 @@ impl CompiledList {
         }
     }
 
+    pub fn is_of_all_documents(&self) -> bool {
+        self.field.is_none() && matches!(&self.terms[..], [term] if *term == Term::every_document())
+    }
+
     /// Whether no document has two of its terms.
     pub fn is_disjoint(&self) -> bool {
         self.terms.len() == 1 || self.piece_of.is_some()
@@ -179,12 +184,18 @@ impl Compiler<'_> {
         if condition.driver_set(&|_| 1).is_none() {
             let shards = 0..self.index.shards.min(self.index.groups.count.into());
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
-            let mut drivers = vec![self.disjoint_lists(pieces)];
+            let all = self.disjoint_lists(pieces);
+            // Some versions have no list to drive by. If the lists of their alternatives go first, only they are left to be found.
+            let length = |id: ListId| self.lists[id.0 as usize].estimate.unwrap_or(self.shortest_alone);
+            let mut first = condition.without_seqs().driver_set(&length).map_or(Vec::new(), |(_, lists)| lists);
+            Shortcut::ListsBesideVersions.note_if(|| !first.is_empty());
             // If the optional words drive first, the other documents need no probes, and can seldom reach the page.
             if order::is_led_by_score(&search.sort) && search.after.is_none() {
-                score.for_each_term(&mut |term| drivers.push(Condition::In(term.list)));
+                score.for_each_term(&mut |term| first.push(term.list));
             }
-            condition = Condition::all([Condition::at_least(1, drivers), condition]);
+            first.sort_unstable();
+            first.dedup();
+            condition = Condition::all([Condition::at_least(1, [all, Condition::in_any(first)]), condition]);
         }
         Ok((
             Compiled {

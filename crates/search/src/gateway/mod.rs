@@ -11,6 +11,7 @@ mod facets;
 mod fields_apart;
 mod fuzzy;
 mod gathered;
+mod known_matches;
 mod known_weights;
 mod nested;
 mod patterns;
@@ -37,6 +38,7 @@ mod wide_ranges;
 mod word_lists;
 
 pub use estimates::Estimates;
+pub use known_matches::KnownMatch;
 pub use plan::Plan;
 pub use pooled::PooledStatistics;
 pub use profile::{Profile, Watched};

@@ -133,6 +133,8 @@ impl<'a> Plan<'a> {
         if overlap == Overlap::Merged && stood_for.is_empty() {
             query.put_words_first(&mut drivers);
         }
+        // Any other driver is there to spare the list of all documents its probes.
+        drivers.sort_by_key(|&id| query.list(id).is_of_all_documents());
         // A word that the query names again, as in a phrase, is known to a pass that has it for a driver, and to no other.
         let may_part = (overlap == Overlap::Merged || counts_each_once) && stood_for.is_empty();
         let apart = may_part.then(|| FieldsApart::of(query, &drivers)).flatten();

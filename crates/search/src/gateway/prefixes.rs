@@ -8,7 +8,12 @@ use super::compile::{field, similarity};
 use super::expand::TermRange;
 use super::rewrite::Setting;
 use super::{Groups, Searcher};
-use epochal_model::{Bool, Error, Field, FieldId, Formula, LoosePhrase, PhrasePrefix, Query, Stretch, Variety};
+use epochal_compat::Since;
+use epochal_model::{
+    Bool, Error, Field, FieldId, Formula, LoosePhrase, PhrasePrefix, Query, Schema, Similarity, Stretch, Variety,
+    Weight,
+};
+use epochal_source::Analyzer;
 use futures::future::try_join_all;
 use std::collections::BTreeSet;
 
@@ -48,9 +53,7 @@ impl<G: Groups> Searcher<'_, G> {
         // Of the many words that a letter begins, few follow the word before, and the dictionary of pairs has just those.
         let (dictionary, leads) = match schema.shingle_fields(field)[..] {
             [words, pairs, ..]
-                if words == id
-                    && !before.is_empty()
-                    && epochal_source::Analyzer::of_documents(schema, field).adds_no_words() =>
+                if words == id && !before.is_empty() && Analyzer::of_documents(schema, field).adds_no_words() =>
             {
                 (pairs, Vec::from_iter(before.iter().map(|word| format!("{word} "))))
             }
@@ -95,8 +98,15 @@ impl<G: Groups> Searcher<'_, G> {
         let rarity = weights.iter().map(|it| f64::from(it.rarity)).sum::<f64>().max(0.0);
         let is_weighed = weight.similarity.0.formula != Formula::Boolean && weight.rarity > 0.0;
         let factor = if is_weighed { (rarity / f64::from(weight.rarity)) as f32 } else { 1.0 };
+        let field = self.index.schema.field(id);
+        let may_be_misplaced = filter.is_empty() && may_misplace_shingles(&self.index.schema, field);
+        let misplaced = prefixes.filter(|_| may_be_misplaced).and_then(|it| by_prefixes(phrase, &found, it, weight));
         let must = vec![Query::Boost(Query::Phrase(id, found).into(), factor)];
-        self.rewrite(&Query::Bool(Bool { must, filter, ..Bool::default() }), setting).await
+        let mut query = Query::Bool(Bool { must, filter, ..Bool::default() });
+        if let Some(misplaced) = misplaced {
+            query = Query::Best(vec![query, Query::Boost(misplaced.into(), factor)], 0.0);
+        }
+        self.rewrite(&query, setting).await
     }
 
     /// A query of all the terms whose statistics go into a phrase's score.
@@ -147,10 +157,41 @@ fn at_any_end(phrase: &PhrasePrefix, prefixes: FieldId) -> Option<(Vec<Stretch>,
     let (_, earlier) = phrase.stretches.split_last().filter(|_| is_a_row)?;
     phrase.endings().find(|(_, prefix)| prefix.ends_with(' '))?;
     let end = earlier.iter().rposition(|stretch| stretch.iter().flatten().any(Option::is_some))?;
+    Some((earlier[..=end].to_vec(), in_prefixes(phrase, prefixes)))
+}
+
+/// Whether it is a field of Lucene's shingles in which words may share a position.
+fn may_misplace_shingles(schema: &Schema, field: &Field) -> bool {
+    let analyzer = Analyzer::of_documents(schema, field);
+    matches!(field.variety(), Some(Variety::Shingles(_))) && analyzer.has_every_shingle() && !analyzer.adds_no_words()
+}
+
+/// Where a text ends in words that share positions, such as a synonym of several, Lucene puts its last shingles too early. The
+/// field of the `prefixes` has them in their places. This finds a phrase without gaps there, given its `finished` stretches. It
+/// scores as one occurrence does, and so never above the phrase in its own field.
+fn by_prefixes(phrase: &PhrasePrefix, finished: &[Stretch], prefixes: FieldId, weight: Weight) -> Option<Query> {
+    let is_whole = |shingle: &Option<String>| shingle.as_ref().is_some_and(|it| !it.split(' ').any(str::is_empty));
+    let has_several = finished.len() > 1 || finished.iter().flatten().any(|reading| reading.len() > 1);
+    let are_indexed = phrase.endings().all(|(_, prefix)| Variety::is_indexed_prefix(prefix));
+    (has_several && are_indexed && phrase.stretches.iter().flatten().flatten().all(is_whole)).then_some(())?;
+
+    let firsts = |stretch: &Stretch| BTreeSet::from_iter(stretch.iter().filter_map(|reading| reading.first()?.clone()));
+    let once =
+        Weight { similarity: Since(Similarity { ignores_repeats: Since(true), ..weight.similarity.0 }), ..weight };
+    let scored = firsts(&finished[0]).into_iter().map(|shingle| Query::Weighed(phrase.field, vec![shingle], once));
+    // A prefix tells only of the beginning of a long shingle.
+    let mut filter =
+        Vec::from_iter(finished[1..].iter().map(|it| Query::Terms(phrase.field, Vec::from_iter(firsts(it)))));
+    filter.push(in_prefixes(phrase, prefixes));
+    Some(Query::Bool(Bool { must: vec![Query::Best(scored.collect(), 0.0)], filter, ..Bool::default() }))
+}
+
+/// The same phrase in the field of the `prefixes`.
+fn in_prefixes(phrase: &PhrasePrefix, prefixes: FieldId) -> Query {
     let mut stretches = phrase.stretches.clone();
     for shingle in stretches.iter_mut().flatten().flatten().flatten() {
         *shingle = shingle.chars().take(Variety::MAX_PREFIX_CHARS).collect();
     }
     stretches.iter_mut().for_each(Vec::dedup);
-    Some((earlier[..=end].to_vec(), Query::Phrase(prefixes, stretches)))
+    Query::Phrase(prefixes, stretches)
 }

@@ -118,8 +118,12 @@ impl<G: Groups> Searcher<'_, G> {
             }
             // A count needs them all. The page needs only the one that hides the best document, which is mostly the rarest.
             let leader = census.unseen.filter(|_| page.is_none()).map(|(_, range)| range);
+            // The matches so far tell how much further a count has to go. It asks for twice that, since falling short costs a round.
+            let missing = (search.count_up_to + 1).saturating_sub(census.matches);
+            let for_count = (2 * missing).div_ceil(census.matches.max(1)).clamp(1, GROWTH.into()) as u32;
+            let growth = if page.is_some() { for_count } else { GROWTH };
             for range in (0..all.len()).filter(|&range| leader.is_none_or(|leader| leader == range)) {
-                last_wanted[range] = last_wanted[range].saturating_mul(GROWTH).min(most);
+                last_wanted[range] = last_wanted[range].saturating_mul(growth).min(most);
                 all[range].wanted = last_wanted[range];
             }
         }

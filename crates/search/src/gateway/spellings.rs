@@ -36,9 +36,16 @@ pub struct Spelling {
 
 impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn spellings(&self, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
-        field(self.index, fuzzy.field)?;
-        let words = self.words_in(&TermRange::near(fuzzy)).await?;
-        let holders = self.count_holders(fuzzy.field, &words).await?;
+        let is_text = field(self.index, fuzzy.field)?.kind == FieldKind::Text && !self.is_nested(fuzzy.field);
+        let listed = if is_text { self.all_by_word_lists(fuzzy).await? } else { None };
+        let (words, holders) = match listed {
+            Some(listed) => listed.into_iter().unzip(),
+            None => {
+                let words = self.words_in(&TermRange::near(fuzzy)).await?;
+                let holders = self.count_holders(fuzzy.field, &words).await?;
+                (words, holders)
+            }
+        };
         let mut speller = Speller::new(fuzzy);
         let spelling = |(word, holders): (String, u64)| Some(Spelling { edits: speller.edits(&word)?, word, holders });
         Ok(words.into_iter().zip(holders).filter_map(spelling).collect())

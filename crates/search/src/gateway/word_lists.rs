@@ -4,7 +4,7 @@
 //! more of them is asked again. With the words come their frequencies, and the postings of the rare ones, for a [sweep](super::sweep).
 
 use super::compile::field;
-use super::expand::word_of;
+use super::expand::{MAX_TERMS, word_of};
 use super::rewrite::{holds_throughout, is_text};
 use super::{Groups, Searcher};
 use crate::packing::PackedSeqs;
@@ -25,6 +25,7 @@ use std::ops::Range;
 const TYPOS_IN_A_STEP: usize = 16;
 const TERMS_IN_A_STEP: usize = 128;
 const KEYWORDS_IN_A_STEP: usize = 16;
+const WORDS_IN_A_STEP: usize = 512;
 /// A group that may have more of the nearest words is asked for so many times as many.
 const SHARE_GROWTH: usize = 4;
 
@@ -112,6 +113,27 @@ impl<G: Groups> Searcher<'_, G> {
             self.spell(std::slice::from_ref(typo), Terms::new()).await?;
         }
         Ok(self.learnt.lock().nearest.iter().find(|(it, _)| it == typo).and_then(|(_, nearest)| nearest.clone()))
+    }
+
+    /// All the words that are so near, each with its holders. `None` if the dictionaries must be walked for them, which is also so
+    /// if they are too many for one step to each group.
+    pub(super) async fn all_by_word_lists(&self, typo: &Fuzzy) -> Result<Option<BTreeMap<String, u64>>, Error> {
+        if !self.has_word_lists() {
+            return Ok(None);
+        }
+        let groups = Vec::from_iter(self.searched_groups());
+        let max_words = (self.groups.limits().expanded_terms as usize).min(WORDS_IN_A_STEP);
+        let max_words = max_words.min(MAX_TERMS / groups.len()).max(1);
+        let step = |group| (group, vec![Fuzzy { max_words, ..typo.clone() }], Terms::new());
+        let replies = self.ask_to_spell(groups.into_iter().map(step).collect(), Listing::None).await?;
+        let mut all = BTreeMap::<String, u64>::new();
+        for share in replies.into_iter().flat_map(|spelt| spelt.typos) {
+            let Some(share) = share.filter(|words| words.len() < max_words) else { return Ok(None) };
+            for (word, held) in share.iter().filter_map(|(_, held)| Some((word_of(&held.term)?, held))) {
+                *all.entry(word.into()).or_default() += held.holders;
+            }
+        }
+        Ok(Some(all))
     }
 
     async fn spell(&self, typos: &[Fuzzy], terms: Terms) -> Result<(), Error> {

@@ -12,7 +12,7 @@ use crate::condition::{Condition, Truth};
 use crate::step::{Goal, Pass, PassResults, Reply};
 use crate::tuning::scan::{CODES_PER_ROW, WORK_BETWEEN_PAUSES};
 use epochal_model::{Error, Nearness, Seq, SortBy, Term};
-use epochal_store::{BLOCK, Masks, Postings, Sieve, Snapshot, Verdict};
+use epochal_store::{BLOCK, Masks, Part, Postings, Sieve, Snapshot, Verdict};
 
 /// So many postings of a list are taken at a time.
 const WINDOW: usize = 32 * BLOCK;
@@ -70,12 +70,14 @@ pub async fn answer(snapshot: &Snapshot, pass: &Pass, peers: &impl Peers) -> Res
         (Best { depth: *depth, least: f64::MIN, found: Vec::new(), lists: Vec::new() }, PassResults::default());
     let (mut filter, mut bounds, mut places) = (Filter::new(pass), Bounds::default(), Vec::new());
     let (no_words, mut work) = (Companions::default(), 0);
-    for term in &cells.terms {
+    let (mut lists, mut next_lists, is_filtered) = (Vec::new(), Vec::new(), filter.is_some());
+    open(snapshot, cells.terms.first(), is_filtered, &mut next_lists);
+    for (place, term) in cells.terms.iter().enumerate() {
+        std::mem::swap(&mut lists, &mut next_lists);
+        open(snapshot, cells.terms.get(place + 1), is_filtered, &mut next_lists);
         let cosine = nearness.cosine_of(term);
-        let lists = Vec::from_iter(snapshot.postings(term.as_bytes()).filter_map(|(part, it)| Some((part, it?))));
-        lists.iter().for_each(|(_, postings)| postings.prefetch());
-        results.count += if filter.is_none() { dictionary::count(snapshot, term) } else { 0 };
-        for (part, postings) in lists {
+        results.count += if is_filtered { 0 } else { dictionary::count(snapshot, term) };
+        for (part, postings) in lists.drain(..) {
             let (sieve, is_covering) = (Sieve::new(part, postings, Some(nearness.field)), postings.is_covering());
             let list = DriverList { source: best.lists.len(), term, sieve, is_covering, words: no_words.clone() };
             for start in (0..postings.len()).step_by(WINDOW) {
@@ -85,10 +87,10 @@ pub async fn answer(snapshot: &Snapshot, pass: &Pass, peers: &impl Peers) -> Res
                     Some(filter) => filter.matches(&list, Masks::at(window.clone())).append_places(&mut places),
                     None => places.extend(window.start as u32..window.end as u32),
                 }
-                results.count += if filter.is_some() { places.len() as u64 } else { 0 };
+                results.count += if is_filtered { places.len() as u64 } else { 0 };
                 if !places.is_empty() {
                     bounds.read(nearness, (term, cosine), &postings, &places);
-                    if !best.offer(&list, &places, &bounds.each, filter.is_some()) {
+                    if !best.offer(&list, &places, &bounds.each, is_filtered) {
                         return Ok(None);
                     }
                 }
@@ -113,6 +115,20 @@ pub async fn answer(snapshot: &Snapshot, pass: &Pass, peers: &impl Peers) -> Res
     top_k.finish(&mut results);
     memory.check()?;
     Ok(Some(Reply::Passed(results.into())))
+}
+
+/// Appends a cell's lists, and starts loading what will be read of them first. Most are a few lines, far from any others.
+fn open<'a>(snapshot: &'a Snapshot, cell: Option<&Term>, is_filtered: bool, out: &mut Vec<(Part<'a>, Postings<'a>)>) {
+    let Some(cell) = cell else { return };
+    out.extend(snapshot.postings(cell.as_bytes()).filter_map(|(part, it)| Some((part, it?))));
+    for (_, postings) in out {
+        if is_filtered {
+            postings.prefetch_records();
+            postings.prefetch();
+        } else {
+            postings.prefetch_attachments();
+        }
+    }
 }
 
 fn tests_only_columns(condition: &Condition) -> bool {

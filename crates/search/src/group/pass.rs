@@ -218,7 +218,6 @@ impl<'a, P: Peers> Execution<'a, P> {
         if self.pass.seqs != (0..Seq::MAX) {
             self.guesses.postings = self.postings_left(Cursor::new(self.reader));
         }
-        self.count_by_tallies().await;
         let depth = self.pass.goal.depth;
         let mut ranking_scans = 0;
         let mut cursor = Cursor::new(self.reader);
@@ -270,7 +269,8 @@ impl<'a, P: Peers> Execution<'a, P> {
 
             let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end();
             if is_counted && is_ranked {
-                self.scans.set_aside = self.guesses.take_wrong(self.top_k.exact_threshold());
+                let wrong = self.guesses.take_wrong(self.top_k.exact_threshold()).into_iter();
+                self.scans.set_aside = wrong.map(|place| (place, self.blocks_before(place, None))).collect();
                 if self.scans.set_aside.is_empty() {
                     break;
                 }

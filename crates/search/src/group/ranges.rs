@@ -8,12 +8,21 @@ use crate::shortcut::Shortcut;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
 use crate::tuning::plan::{COVERED_PER_SIGNATURE, TALLIED_PER_COUNTED};
 use epochal_model::{Error, GroupId, Seq};
-use epochal_store::BLOCK;
+use epochal_store::{BLOCK, Liveness, Part, Postings};
 use futures::future::try_join_all;
 use std::ops::Range;
 
 /// Beyond this, one search would take more cores than a group's machine has.
 const MAX_RANGES: usize = 8;
+
+/// Some postings of one list, that could have a tally.
+struct Stretch<'a> {
+    part: Part<'a>,
+    postings: Postings<'a>,
+    places: Range<usize>,
+    /// In postings that are counted.
+    work: usize,
+}
 
 /// The pass's results, unless it is better run whole.
 pub async fn run_side_by_side(
@@ -29,15 +38,18 @@ pub async fn run_side_by_side(
     let is_quick = pass.count_limit < HIGH_COUNT_LIMIT
         && driver.postings.last().is_some_and(|(_, postings, _)| postings.is_covering() || postings.has_features());
     let range_postings = range_postings.max(1) as usize * if is_quick { COVERED_PER_SIGNATURE } else { 1 };
-    let tallied =
-        driver.postings.iter().filter(|it| tally_key.is_some_and(|key| tallies::is_expected(pass, key, it.0, &it.1)));
-    let tallied: usize = tallied.map(|(_, postings, _)| postings.len()).sum();
-    let ranges = (postings - tallied + tallied / TALLIED_PER_COUNTED).div_ceil(range_postings).min(MAX_RANGES);
+    if postings <= range_postings {
+        return Ok(None);
+    }
+    let stretches = stretches(pass, driver, tally_key);
+    let work: usize = stretches.iter().map(|stretch| stretch.work).sum();
+    let ranges = work.div_ceil(range_postings).min(MAX_RANGES);
     if ranges < 2 {
         return Ok(None);
     }
     // Replicas cut a list into different parts and blocks, so the ranges go by seq.
-    let cuts = (1..ranges).filter_map(|range| seq_at(driver, postings * range / ranges, postings / ranges));
+    let kept_whole = if tally_key.is_some() { range_postings } else { work / ranges };
+    let cuts = (1..ranges).filter_map(|range| seq_at(&stretches, work * range / ranges, kept_whole));
     let mut bounds: Vec<Seq> = cuts.filter(|cut| pass.seqs.contains(cut)).collect();
     bounds.extend([pass.seqs.start, pass.seqs.end]);
     bounds.sort_unstable();
@@ -87,16 +99,34 @@ pub async fn run_side_by_side(
     Ok(Some(all))
 }
 
-/// About the seq of the posting that so many come before. A list that fits in a range is not cut, so that it can have a tally.
-fn seq_at(list: &ListReader<'_>, mut before: usize, range_postings: usize) -> Option<Seq> {
-    list.postings.iter().rev().find_map(|(part, postings, _)| match before.checked_sub(postings.len()) {
-        Some(left) => {
-            before = left;
-            None
+/// All of the driver's, the oldest first.
+fn stretches<'a>(pass: &Pass, driver: &ListReader<'a>, tally_key: Option<&[u8]>) -> Vec<Stretch<'a>> {
+    let mut stretches = Vec::new();
+    for &(part, postings, _) in driver.postings.iter().rev() {
+        let mut block = 0;
+        while block < postings.blocks() {
+            let places = tallies::stretch_at(pass, postings.len(), block);
+            let is_tallied = tally_key.is_some_and(|key| Liveness::is_tallied(part, &postings, key, &places));
+            let work = places.len() / if is_tallied { TALLIED_PER_COUNTED } else { 1 };
+            block = places.end.div_ceil(BLOCK);
+            stretches.push(Stretch { part, postings, places, work });
         }
-        None if postings.len() <= range_postings => {
-            Some(if before < postings.len() / 2 { part.seqs().start } else { part.seqs().end })
-        }
-        None => Some(postings.last(before / BLOCK)),
+    }
+    stretches
+}
+
+/// About the seq that so much work comes before. A stretch with no more than `kept_whole` is not cut, so that it can have a tally.
+fn seq_at(stretches: &[Stretch], mut before: usize, kept_whole: usize) -> Option<Seq> {
+    let is_reached = |stretch: &&Stretch| before.checked_sub(stretch.work).map(|left| before = left).is_none();
+    let Stretch { part, postings, places, work } = stretches.iter().find(is_reached)?;
+    let place = match *work <= kept_whole {
+        true if before < work / 2 => places.start,
+        true => places.end,
+        false => places.start + before * places.len() / work,
+    };
+    Some(match place.div_ceil(BLOCK) {
+        0 => part.seqs().start,
+        block if block == postings.blocks() => part.seqs().end,
+        block => postings.last(block - 1) + 1,
     })
 }

@@ -68,8 +68,8 @@ pub struct Source<'a> {
     pub prefilter: Prefilter<'a>,
     pub liveness: Liveness<'a>,
     /// Those of its postings that are within the pass's seqs.
-    places: Range<usize>,
-    /// Whether the counting scan has left any of them open.
+    pub places: Range<usize>,
+    /// Whether the counting scan has left any of them open, in the stretch at hand.
     has_open: bool,
 }
 
@@ -86,8 +86,8 @@ pub struct Scans<'a> {
     open: f64,
     /// How many more blocks it may take, if lists have been fetched for only so many.
     fetched_blocks: Option<usize>,
-    /// The lists that have been counted, and are still to be ranked, by their places, which ascend.
-    pub set_aside: Vec<usize>,
+    /// The blocks that have been counted, and are still to be ranked, after the places of their lists.
+    pub set_aside: Vec<(usize, Range<usize>)>,
     /// The counting scan has [warmed](super::warming) its lists up to the one that leaves so many.
     cold: usize,
 }
@@ -149,18 +149,32 @@ impl<'a, P: Peers> Execution<'a, P> {
                 let blocks = self.scans.blocks_for(missing(self), match_rate, self.room_in_round());
                 self.scans.cold = cursor.left - self.warm_to_count(*cursor, blocks);
             }
-            let counted_before = cursor.block.is_none().then(|| self.counters.total.count());
             let mut source = (!blocks.is_empty()).then(|| self.open(cursor.postings));
+            // The stretch that may leave a tally, and the count before it.
+            let mut begun = None;
             while let Some(source) = source.as_mut().filter(|_| !blocks.is_empty() && goes_on(self)) {
+                if let Some(stretch) = self.stretch_before(source, blocks.end) {
+                    if self.count_by_tally(source, &stretch).is_some() {
+                        (blocks.end, cursor.block) = (stretch.start / BLOCK, Some(stretch.start / BLOCK));
+                        self.pause_if_due().await;
+                        continue;
+                    }
+                    self.counters.leave();
+                    (begun, source.has_open) = (Some((stretch, self.counters.total.count())), false);
+                }
                 let wanted = if self.waits_only_for_weights() { self.first_share() as f64 } else { missing(self) };
-                let taken = self.count_window(source, blocks.clone(), wanted, match_rate).await;
+                let window = self.within_a_stretch(source, blocks.clone());
+                let taken = self.count_window(source, window, wanted, match_rate).await;
                 self.scans.fetched_blocks.iter_mut().for_each(|left| *left -= blocks.end - taken);
                 (blocks.end, cursor.block) = (taken, Some(taken));
+                if let Some((stretch, before)) = begun.take_if(|(stretch, _)| stretch.start == taken * BLOCK)
+                    && !source.has_open
+                {
+                    self.keep_tally(source, stretch, before);
+                }
                 self.pause_if_due().await;
             }
             if blocks.is_empty() {
-                let whole = source.as_mut().filter(|source| !source.has_open).zip(counted_before);
-                whole.into_iter().for_each(|(source, before)| self.keep_tally(source, before));
                 *cursor = cursor.next(self.reader);
             }
         }
@@ -313,7 +327,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// best first, and the superblocks of each likewise, in ever greater shares.
     pub async fn scan_to_rank(&mut self, cursor: Cursor) -> Result<(), Error> {
         let reader = self.reader;
-        let set_aside = self.scans.set_aside.iter().map(|&place| (place, self.blocks_before(place, None)));
+        let set_aside = self.scans.set_aside.iter().cloned();
         let mut unranked = Vec::with_capacity(cursor.left + set_aside.len());
         unranked.extend(cursor.onwards(reader).map(|it| (it.postings, self.blocks_left(it))).chain(set_aside));
         for &(place, _) in unranked.iter().filter(|(_, blocks)| !blocks.is_empty()).take(SUPERBLOCK) {
@@ -418,12 +432,11 @@ impl<'a, P: Peers> Execution<'a, P> {
 
     /// Those of the cursor's list that are still to be counted.
     pub fn blocks_left(&self, cursor: Cursor) -> Range<usize> {
-        let is_counted = self.scans.set_aside.binary_search(&cursor.postings).is_ok();
-        if is_counted { 0..0 } else { self.blocks_before(cursor.postings, cursor.block) }
+        self.blocks_before(cursor.postings, cursor.block)
     }
 
     /// Those of a list that are within the pass's seqs, and before a block, if one is given.
-    fn blocks_before(&self, place: usize, block: Option<usize>) -> Range<usize> {
+    pub fn blocks_before(&self, place: usize, block: Option<usize>) -> Range<usize> {
         let (part, postings, _) = &self.reader.postings[place];
         let seqs = &self.pass.seqs;
         let end = match block {

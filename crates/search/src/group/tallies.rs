@@ -1,7 +1,8 @@
 //! Counts a long list by what an earlier pass has counted in it, less those who have died since.
 //!
-//! A segment's list keeps a few such *tallies*, each under a key that spells out the condition and the aggregations. The page is
-//! then found by the ranking scan, which skips nearly all of the list.
+//! Each *stretch* of a run's list keeps a few such *tallies*, under keys that spell out the condition and the aggregations. The page is
+//! then found by the ranking scan, which skips nearly all of the list. A stretch is as long as one of the [ranges](super::ranges) that
+//! a long count is cut into, so each of those can leave a tally, and the next such count needs no ranges.
 
 use super::Peers;
 use super::pass::Execution;
@@ -10,7 +11,8 @@ use crate::condition::Condition;
 use crate::shortcut::Shortcut;
 use crate::step::{Counted, Goal, Pass};
 use epochal_compat::encode;
-use epochal_store::{Liveness, Masks, Part, Postings};
+use epochal_store::{BLOCK, Masks};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A search that takes more to spell out is unlikely to come again.
@@ -55,33 +57,34 @@ fn is_long(pass: &Pass, postings: usize) -> bool {
     postings >= pass.limits.short_list as usize
 }
 
-/// Whether a pass would keep or use a tally of a list.
-pub fn is_worthwhile(pass: &Pass, part: Part, postings: &Postings) -> bool {
-    is_long(pass, postings.len()) && pass.seqs.start <= part.seqs().start && part.seqs().end <= pass.seqs.end
-}
-
-/// Whether it is likely to find one.
-pub fn is_expected<'a>(pass: &Pass, key: &[u8], part: Part<'a>, postings: &Postings<'a>) -> bool {
-    is_worthwhile(pass, part, postings) && Liveness::is_tallied(part, postings, key)
+/// The places of the stretch that has a block, in a list of so many postings.
+pub fn stretch_at(pass: &Pass, postings: usize, block: usize) -> Range<usize> {
+    let len = (pass.limits.range_postings.max(pass.limits.short_list).max(1) as usize).next_multiple_of(BLOCK);
+    let start = block * BLOCK / len * len;
+    start..postings.min(start + len)
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
-    /// Counts the lists that have tallies, and leaves them to the ranking scan.
-    pub async fn count_by_tallies(&mut self) {
-        let Some(key) = self.tally_key.clone().filter(|_| self.is_weighed()) else { return };
-        for (place, &(part, ref postings, _)) in self.reader.postings.iter().enumerate() {
-            if is_expected(self.pass, &key, part, postings) && self.count_by_tally(&key, place).is_some() {
-                Shortcut::Tally.note();
-                self.scans.set_aside.push(place);
-                self.pause_if_due().await;
-            }
-        }
+    /// Those of some blocks that the next window may take. None crosses the start of a stretch.
+    pub fn within_a_stretch(&self, Source { list, .. }: &Source<'a>, blocks: Range<usize>) -> Range<usize> {
+        let start = || stretch_at(self.pass, list.sieve.postings.len(), blocks.end - 1).start / BLOCK;
+        self.tally_key.as_ref().map_or(0, |_| start()).max(blocks.start)..blocks.end
     }
 
-    fn count_by_tally(&mut self, key: &Arc<[u8]>, place: usize) -> Option<()> {
-        let mut source = self.open(place);
-        let Source { list, prefilter, liveness, .. } = &mut source;
-        let (tally, died) = liveness.tally(&list.sieve, key)?;
+    /// The stretch that ends before a block, if it is worth a tally and the pass is to count all of it.
+    pub fn stretch_before(&self, Source { list, places, .. }: &Source<'a>, block: usize) -> Option<Range<usize>> {
+        self.tally_key.as_ref().filter(|_| !list.sieve.part.is_memtable())?;
+        let stretch = stretch_at(self.pass, list.sieve.postings.len(), block - 1);
+        let is_whole =
+            stretch.end.div_ceil(BLOCK) == block && places.start <= stretch.start && stretch.end <= places.end;
+        (is_whole && is_long(self.pass, stretch.len())).then_some(stretch)
+    }
+
+    /// Counts a stretch by its tally, if it has one, and leaves it to the ranking scan.
+    pub fn count_by_tally(&mut self, source: &mut Source<'a>, stretch: &Range<usize>) -> Option<()> {
+        let Source { list, prefilter, liveness, .. } = source;
+        let (tally, died) =
+            liveness.tally(&list.sieve, self.tally_key.as_ref().filter(|_| self.is_weighed())?, stretch)?;
         let tally = tally.get();
         self.presence.knows_the_living_of(tally.epoch, list.sieve.part).then_some(())?;
         self.presence.forget();
@@ -92,19 +95,25 @@ impl<'a, P: Peers> Execution<'a, P> {
         died.matching.open.is_empty().then_some(())?;
         let before = self.counters.total.count();
         self.counters.count_by_tally(list, tally, &died.matching.possible)?;
-        self.keep_tally(&mut source, before);
+        Shortcut::Tally.note();
+        Shortcut::TallyOfAStretch.note_if(|| stretch.len() < list.sieve.postings.len());
+        let blocks = stretch.start / BLOCK..stretch.end.div_ceil(BLOCK);
+        match self.scans.set_aside.last_mut() {
+            Some((place, later)) if *place == list.source && later.start == blocks.end => later.start = blocks.start,
+            _ => self.scans.set_aside.push((list.source, blocks)),
+        }
+        self.keep_tally(source, stretch.clone(), before);
         Some(())
     }
 
-    /// Is told that all of a list has been counted, and nothing else, since the count was so high.
-    pub fn keep_tally(&mut self, Source { list, liveness, .. }: &mut Source<'a>, before: u64) {
+    /// Is told that all of a stretch has been counted, and nothing else, since the count was so high.
+    pub fn keep_tally(&mut self, Source { list, liveness, .. }: &mut Source<'a>, stretch: Range<usize>, before: u64) {
         if let Some(key) = &self.tally_key
             && let Some((matches, counts)) = self.counters.counts_of(list.source)
             && u64::from(matches) == self.counters.total.count() - before
-            && is_worthwhile(self.pass, list.sieve.part, &list.sieve.postings)
-            && size_of_val(counts) <= list.sieve.postings.len()
+            && size_of_val(counts) <= stretch.len()
         {
-            liveness.keep_tally(key, matches, counts);
+            liveness.keep_tally(key, stretch, matches, counts);
         }
     }
 }

@@ -261,6 +261,21 @@ impl Cluster {
         (found, Traffic { shortcuts: TAKEN.take(), ..wire.traffic.into_inner() })
     }
 
+    /// The words near a typo, each with its edits and its holders, and whether any dictionary was walked for them.
+    pub async fn spellings_by(
+        &self,
+        version: ClusterVersion,
+        limits: Limits,
+        epoch: Epoch,
+        typo: &epochal_model::Fuzzy,
+    ) -> (Vec<(String, usize, u64)>, bool) {
+        let wire = Wire { version, ..self.wire(limits, epoch) };
+        let found = crate::spellings(&wire, &self.estimates, &self.indexes[epoch.0 as usize], typo).await.unwrap();
+        let steps = wire.traffic.into_inner().steps;
+        let has_walked = steps.iter().any(|(_, Step(it))| matches!(it, crate::step::Request::Expand(_)));
+        (found.into_iter().map(|it| (it.word, it.edits, it.holders)).collect(), has_walked)
+    }
+
     /// Checks a search against the naive evaluator.
     pub async fn check(&self, limits: Limits, epoch: Epoch, search: &Search) -> (Found, Traffic) {
         let expected = self.expected(epoch, search);

@@ -6,6 +6,7 @@
 use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
+use crate::shortcut::Shortcut;
 use crate::step::{Request, Step};
 use crate::{Frequency, Limits, frequencies};
 use epochal_compat::ClusterVersion;
@@ -166,15 +167,15 @@ fn usual_searches() -> Vec<Search> {
     searches.map(search).into()
 }
 
-fn check_tallies(seed: u64, search: &Search) {
+fn check_tallies(seed: u64, search: &Search, range_postings: u32) {
     World::run(seed, async |world| {
         let mut random = Random::new(seed, LISTINGS);
         let mut cluster = Cluster::start(&world, schema(), 5, 240, 100_000).await;
         cluster.set_version(ClusterVersion::NEWEST);
         let stock = Vec::from_iter((0..LISTINGS).map(|id| (id.to_string(), Some(listing(&mut random, false)))));
         cluster.write(stock, false).await;
-        let limits = Limits { short_list: 300, filter_uses: 1, chunk_postings: 3000, ..Limits::NORMAL };
-        let mut scanned = Vec::new();
+        let limits = Limits { short_list: 300, filter_uses: 1, chunk_postings: 3000, range_postings, ..Limits::NORMAL };
+        let (mut scanned, mut by_stretches) = (Vec::new(), 0);
         for round in 0..30 {
             let edits = if round == 20 { 900 } else { random.pick(&[0, 3, 30]) };
             let edit = |_| (random.id(), (random.rng.u8(..4) == 0).then(|| listing(&mut random, false)));
@@ -197,6 +198,7 @@ fn check_tallies(seed: u64, search: &Search) {
                     let (found, traffic) = cluster.search(limits, epoch, search).await;
                     assert_eq!(found.as_ref(), Ok(&expected), "in round {round}, at epoch {epoch}, {search:?}");
                     fewest = fewest.min(traffic.scanned);
+                    by_stretches += usize::from(traffic.shortcuts.contains(&Shortcut::TallyOfAStretch));
                 }
                 scanned.extend((size == 0).then_some(fewest));
             }
@@ -204,16 +206,30 @@ fn check_tallies(seed: u64, search: &Search) {
         let spared = scanned.iter().filter(|&&postings| postings < LISTINGS / 10).count();
         // In the first rounds, all is still in memtables.
         assert!(spared >= 10, "tallies served only {spared} of {scanned:?}, of {search:?}");
+        assert_eq!(by_stretches > 0, (range_postings as usize) < LISTINGS, "{search:?}");
+    });
+}
+
+/// Each has a length of its ranges.
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
+fn check_usual_searches(range_postings: [u32; 7]) {
+    let searches = usual_searches();
+    std::thread::scope(|scope| {
+        for ((seed, search), range_postings) in (0..).zip(&searches).zip(range_postings) {
+            scope.spawn(move || check_tallies(seed, search, range_postings));
+        }
     });
 }
 
 #[test]
-#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn a_count_that_comes_again_reads_only_those_who_have_died_since() {
-    let searches = usual_searches();
-    std::thread::scope(|scope| {
-        (0..).zip(&searches).for_each(|(seed, it)| _ = scope.spawn(move || check_tallies(seed, it)))
-    });
+    check_usual_searches([Limits::NORMAL.range_postings; 7]);
+}
+
+#[test]
+fn a_count_that_is_cut_into_ranges_leaves_tallies_for_the_next() {
+    // No tally is kept that has more bytes than its stretch has postings, so facets of categories need longer ones.
+    check_usual_searches([2048, 2048, 1024, 1024, 1024, 1024, 4096]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! What a search box sends for each keystroke: some words and a prefix, in one text or several.
 
+use super::cluster::Cluster;
 use super::exactness::{cluster_of, edit, shuffle_terms, terms};
-use super::random::{Random, with_clause};
-use crate::Estimates;
+use super::random::{Random, field, with_clause};
 use crate::shortcut::Shortcut;
-use epochal_model::{Bool, FieldKind, Query, Search, SortBy, SortKey};
+use crate::step::{Request, Step};
+use crate::{Estimates, Limits};
+use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Value};
 use epochal_platform::sim::World;
 use std::collections::BTreeMap;
 
@@ -76,8 +78,9 @@ fn keystrokes_are_exact_under_pins_splits_and_reissues() {
     }
     use Shortcut::*;
     let of_ranges_alone = [NewestOfARange, RangesAlone, SiftedRanges];
-    for shortcut in
-        [GatheredRanges, Surveyed, PatternAsOneList, TwoPhases, UnscoredReads].into_iter().chain(of_ranges_alone)
+    for shortcut in [GatheredRanges, ListsBesideVersions, Surveyed, PatternAsOneList, TwoPhases, UnscoredReads]
+        .into_iter()
+        .chain(of_ranges_alone)
     {
         assert!(taken.get(&shortcut) > Some(&50), "{shortcut:?} among {taken:?}");
     }
@@ -104,4 +107,53 @@ fn the_page_of_a_prefix_lies_behind_the_documents_that_have_been_reissued() {
         });
     }
     assert!(skipped > 20, "{skipped}");
+}
+
+const TITLE: FieldId = FieldId(0);
+
+/// So many titles in four groups, each of one word.
+async fn cluster_of_words(world: &World, count: usize, word: impl Fn(usize) -> String) -> Cluster {
+    let schema = Schema { fields: vec![field(0, FieldKind::Text, true, false)], ..Schema::default() };
+    let mut cluster = Cluster::start(world, schema, 4, 16, 1 << 30).await;
+    cluster.write((0..count).map(|id| (id.to_string(), Some(vec![vec![Value::Keyword(word(id))]]))), false).await;
+    cluster
+}
+
+fn first_page(query: Query, count_up_to: u64) -> Search {
+    let sort = vec![SortKey::new(SortBy::Score, true)];
+    Search { query, sort, after: None, from: 0, size: 10, count_up_to, aggregations: Vec::new() }
+}
+
+#[test]
+fn a_word_or_a_rare_prefix_does_not_have_every_document_probed_for() {
+    World::run(1, async |world| {
+        let word = |id: usize| ["oak".into(), format!("pine{id}")].get(id % 200).cloned().unwrap_or("elm".into());
+        let cluster = cluster_of_words(&world, 6000, word).await;
+        let oak = Query::Constant(Query::Term(TITLE, "oak".into()).into());
+        let should = vec![oak, Query::beginning_with(TITLE, "pin".into())];
+        let query = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
+        for count_up_to in [1000, u64::MAX] {
+            let search = first_page(query.clone(), count_up_to);
+            let (_, traffic) = cluster.check(Limits::NORMAL, cluster.latest(), &search).await;
+            assert!(traffic.shortcuts.contains(&Shortcut::GatheredRanges));
+            assert!(traffic.scanned + traffic.moved < 300, "{} and {}", traffic.scanned, traffic.moved);
+        }
+    });
+}
+
+#[test]
+fn the_count_of_a_prefix_gathers_about_as_much_more_as_it_lacks() {
+    World::run(1, async |world| {
+        // One group has half of the postings, and so the first round tells of three quarters of the count.
+        let word = |id: usize| if id % 8 < 3 { "pine".into() } else { format!("p{id}") };
+        let cluster = cluster_of_words(&world, 6000, word).await;
+        let search = first_page(Query::beginning_with(TITLE, "p".into()), 1000);
+        let (_, traffic) = cluster.check(Limits::NORMAL, cluster.latest(), &search).await;
+        let wanted = traffic.steps.iter().filter_map(|(_, Step(step))| match step {
+            Request::Gather(ranges) => Some(ranges[0].max),
+            _ => None,
+        });
+        let wanted = Vec::from_iter(wanted);
+        assert!(wanted.len() == 2 * 4 && wanted.iter().sum::<u32>() <= 4000, "{wanted:?}");
+    });
 }

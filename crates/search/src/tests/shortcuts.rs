@@ -67,13 +67,15 @@ const FEATURES: &[Feature] = &[
 ];
 
 /// These are for searches that have no other features than some.
-/// Those that have none are for shapes that only [keystrokes](super::keystrokes) and [trees](super::trees) draw.
+/// Those that have none are for shapes that only [keystrokes](super::keystrokes), [trees](super::trees) and [counting](super::counting) draw.
 const NARROW: &[(Shortcut, &[&str])] = &[
     (RangesAlone, &["anything", "a pattern", "from"]),
     (NewestOfARange, &["anything", "a pattern", "from"]),
     (SiftedRanges, &[]),
+    (ListsBesideVersions, &["anything", "a pattern"]),
     (ReissuesSkipped, &[]),
     (FacetsInTheirFilters, &[]),
+    (TallyOfAStretch, &[]),
 ];
 
 /// Only the searches of documents with [offers](super::offers) have these.

@@ -139,6 +139,35 @@ fn sweeps_are_exact_under_edits_pins_and_splits() {
     }
 }
 
+#[test]
+fn word_lists_suggest_what_the_dictionaries_do_under_edits_pins_and_splits() {
+    let mut ways = [0; 2];
+    for seed in super::seeds(12) {
+        World::run(seed, async |world| {
+            let mut random = Random::new(seed, 300).with_a_second_text();
+            let mut cluster = cluster_of(&world, random.schema.clone(), &mut random, &[20_000, 1 << 30]).await;
+            let mut named = Vec::new();
+            for _ in 0..8 {
+                shuffle_terms(&mut cluster, &mut random, &named).await;
+                let write = |_| (random.id(), (random.rng.usize(..4) > 0).then(|| document(&mut random)));
+                cluster.write(Vec::from_iter((0..150).map(write)), random.rng.usize(..4) == 0).await;
+                for _ in 0..12 {
+                    let (epoch, limits) = (random.pick(&cluster.readable_epochs()), random.limits());
+                    let typo = typo(&word(&mut random, LETTERS), random.rng.u8(..=2), usize::MAX);
+                    let typo = Fuzzy { swaps: random.rng.bool(), fixed: random.rng.usize(..3), ..typo };
+                    let (found, has_walked) = cluster.spellings_by(ClusterVersion::NEWEST, limits, epoch, &typo).await;
+                    let by_walks = cluster.spellings_by(ClusterVersion::V9, limits, epoch, &typo).await;
+                    ways[usize::from(has_walked)] += usize::from(!found.is_empty());
+                    named.extend(found.iter().take(2).map(|(word, ..)| Term::new(TITLE, word.as_bytes())));
+                    assert_eq!((found, true), by_walks, "{typo:?} at {epoch}");
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                }
+            }
+        });
+    }
+    assert!(ways.iter().all(|&times| times > 50), "{ways:?}");
+}
+
 fn title(words: impl IntoIterator<Item = String>) -> Option<Fields> {
     Some(vec![words.into_iter().map(Value::Keyword).collect()])
 }

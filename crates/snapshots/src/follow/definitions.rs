@@ -9,7 +9,7 @@ use epochal_dsl::failure::Result;
 use epochal_gateway::applier::Destination;
 use epochal_gateway::{Adoption, Blueprint, IndexBlueprint, Reader};
 use epochal_jobs::Step;
-use epochal_model::{Epoch, Extent, IndexId, Schema, Seq};
+use epochal_model::{Epoch, Extent, IndexId, Schema, Seq, UnknownFields};
 use std::collections::BTreeMap;
 
 /// A source's [`Blueprint`], with the numbers that its indexes have here.
@@ -54,13 +54,19 @@ impl Plan {
     }
 
     /// The same, for writing documents. Each index has the fields of the epoch that is given for it, and without one is left
-    /// for later. Its documents may be from before its limit was lowered.
+    /// for later. Its documents may be from before its limit was lowered, or before it refused unknown fields.
     pub async fn as_of(&self, step: &Step, epoch_of: impl Fn(IndexId) -> Option<Epoch>) -> Result<Adoption> {
         let define = |id, index: &IndexBlueprint| {
             let (extent, mut index) = (index.schema.extent_at(epoch_of(id)?), index.clone());
             // The rules that an upgrade has given the fields change no posting.
             extent.inspect(|&it| index.schema.truncate(Extent { has_old_rules: Default::default(), ..it }));
             index.schema.settings.remove(Schema::NESTED_OBJECTS_LIMIT);
+            let Schema { unknown_fields, unknown_fields_in, .. } = &mut index.schema;
+            for rule in unknown_fields_in.values_mut().chain([unknown_fields]) {
+                if matches!(rule, UnknownFields::Refuse | UnknownFields::TemplateOrRefuse) {
+                    *rule = UnknownFields::Ignore;
+                }
+            }
             Some(index)
         };
         self.adoption(step, define).await

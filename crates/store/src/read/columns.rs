@@ -112,8 +112,11 @@ impl<'a> Numbers<'a> {
             let own = Numbers::of_one_segment(read.iter().filter_map(|it| segment.column(it.0.key())).collect(), rows);
             for (numbers, values) in &mut read {
                 let translation = members.translation(place, numbers.key());
-                let own = own.iter().filter(|(own, _)| own.key() == numbers.key()).flat_map(|(_, values)| values);
-                values.extend(own.map(|value| value.map(|value| translation.of(value))));
+                match own.iter().find(|(own, _)| own.key() == numbers.key()) {
+                    Some((_, own)) if translation.changes_nothing() => values.extend_from_slice(own),
+                    Some((_, own)) => values.extend(own.iter().map(|value| value.map(|value| translation.of(value)))),
+                    None => {}
+                }
                 values.resize(first + rows.len(), None);
             }
         });
@@ -141,6 +144,34 @@ impl<'a> Numbers<'a> {
             cells.iter().zip(&mut values).for_each(|(cells, values)| values.push(cells.single(&mut window, row)));
         }
         cells.into_iter().map(|cells| Numbers(Of::Segment(cells))).zip(values).chain(read).collect()
+    }
+
+    /// Whether [`places_near`](Self::places_near) may rule any row out.
+    pub(super) fn may_be_copied(&self) -> bool {
+        match self.0 {
+            Of::Segment(cells) => cells.may_be_copied(),
+            Of::Segments(members, all) => {
+                let largest = members.all().iter().map(|member| &member.segment.rows).max_by_key(|rows| rows.len());
+                largest.and_then(|rows| rows.column(all.layout.key)).is_some_and(|cells| cells.may_be_copied())
+            }
+            Of::Memtable(..) => false,
+        }
+    }
+
+    /// The places of some rows, among which are all whose values are in a range. `None` if no copy in memory tells.
+    pub(super) fn places_near(&self, rows: &[RowId], values: &RangeInclusive<i64>) -> Option<Vec<u32>> {
+        let Of::Segments(members, all) = self.0 else { return self.in_segment()?.places_near(rows, values) };
+        let (mut places, mut is_told) = (Vec::new(), false);
+        each_share(members, all.layout.key, rows, |Share { first, rows, numbers, translation, .. }| {
+            let cells = numbers.and_then(|it| it.in_segment()).filter(|_| translation.changes_nothing());
+            let near = cells.and_then(|cells| cells.places_near(rows, values));
+            is_told |= near.is_some();
+            match near {
+                Some(near) => places.extend(near.into_iter().map(|place| first as u32 + place)),
+                None => places.extend(first as u32..(first + rows.len()) as u32),
+            }
+        });
+        is_told.then_some(places)
     }
 
     /// Replaces `out` with each row's last number.

@@ -7,8 +7,9 @@ use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
 use epochal_segment::mask::{self, Entry, Masks, Verdict};
 use epochal_segment::rank::ones;
-use epochal_segment::tuning::counting::MAX_TAKEN_BACK;
-use epochal_segment::{Decoded, Fates, LeftBehind, LiveView, RUN, Recalled};
+use epochal_segment::tuning::counting::{FEW_POSTINGS, MAX_TAKEN_BACK};
+use epochal_segment::{Decoded, Fates, LeftBehind, LiveView, RUN, Recalled, Tally};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// With fewer than one in so many of a superblock's postings wanted, it is not worth finding out about the others for later searches.
@@ -49,28 +50,32 @@ impl<'a> Liveness<'a> {
         })
     }
 
-    /// Whether a list is likely to have a [`tally`](Self::tally).
-    pub fn is_tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8]) -> bool {
-        Liveness::tallied(part, postings, key).is_some()
+    /// Whether a stretch of a list is likely to have a [`tally`](Self::tally).
+    pub fn is_tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8], places: &Range<usize>) -> bool {
+        Liveness::tallied(part, postings, key, places).is_some()
     }
 
-    fn tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8]) -> Option<u32> {
-        part.run?.header.live_postings.tallied(&postings.whole_list()?, key, part.epoch)
+    fn tallied(part: Part<'a>, postings: &Postings<'a>, key: &[u8], places: &Range<usize>) -> Option<u32> {
+        part.run?.header.live_postings.tallied(&postings.whole_list()?, key, places, part.epoch)
     }
 
-    /// What an earlier search has [kept](Self::keep_tally) under a key, and who has died since.
-    pub fn tally(&mut self, sieve: &Sieve<'a>, key: &[u8]) -> Option<Recalled> {
-        let share = Liveness::tallied(sieve.part, &sieve.postings, key)? as f32 / sieve.postings.len() as f32;
-        let known = self.known.insert(Some(Box::new(self.recall(sieve, share + SHARE_FOR_TESTS)?)));
+    /// What an earlier search has [kept](Self::keep_tally) of a stretch under a key, and who has died there since.
+    pub fn tally(&mut self, sieve: &Sieve<'a>, key: &[u8], places: &Range<usize>) -> Option<Recalled> {
+        let share = Liveness::tallied(sieve.part, &sieve.postings, key, places)? as f32 / places.len() as f32;
+        if !matches!(self.known, Some(Some(_))) {
+            self.known = Some(Some(Box::new(self.recall(sieve, share + SHARE_FOR_TESTS)?)));
+        }
         // The dead are taken back out of it by their values, so they must still have their rows.
         let whole_since = if let Kind::Segments(members) = sieve.part.kind { members.whole_since } else { Epoch(0) };
-        known.as_mut()?.tally(key).filter(|(tally, _)| tally.get().epoch >= whole_since)
+        self.known.as_mut()?.as_mut()?.tally(key, places).filter(|(tally, _)| tally.get().epoch >= whole_since)
     }
 
-    /// Offers the counts of all of the list's live postings that meet some condition. The key must tell what they mean.
-    pub fn keep_tally(&mut self, key: &Arc<[u8]>, matches: u32, counts: &[u32]) {
+    /// Offers the counts of all of a stretch's live postings that meet some condition. The key must tell what they mean.
+    pub fn keep_tally(&mut self, key: &Arc<[u8]>, places: Range<usize>, matches: u32, counts: &[u32]) {
         if let Some(Some(known)) = &mut self.known {
-            known.offer(key.clone(), matches, counts.to_vec(), &self.snapshot.allowance);
+            let tally =
+                Tally { key: key.clone(), places, epoch: self.snapshot.epoch, matches, counts: counts.to_vec() };
+            known.offer(tally, &self.snapshot.allowance);
         }
     }
 
@@ -194,16 +199,16 @@ impl<'a> Sieve<'a> {
         verdict
     }
 
-    /// The postings whose seqs pass a test, which is asked in their order. Some time before, `load` is shown each of them,
-    /// or where they are close together, one in every so many seqs.
+    /// The postings whose seqs pass a test. That is given ascending runs of them, each with its wanted places, and gives those that
+    /// pass. Some time before, `load` is shown each seq, or where they are close together, one in every so many.
     #[inline]
     pub fn test_seqs(
         &self,
         wanted: &Masks,
         (span, mut load): (usize, impl FnMut(Seq)),
-        mut passes: impl FnMut(Seq) -> bool,
+        mut passing_of: impl FnMut(&[Seq; RUN], u64) -> u64,
     ) -> Masks {
-        let (base, mut passing) = (self.postings.base(), Masks::like(wanted));
+        let (base, mut passing, mut seqs) = (self.postings.base(), Masks::like(wanted), [0; RUN]);
         let seq = |offset: u32| base.map_or_else(|| self.postings.seq(offset), |base| base + Seq::from(offset));
         let load = |mask: Mask, offsets: &Decoded| {
             let [first, last] = [mask.trailing_zeros(), mask.ilog2()].map(|place| seq(offsets[place as usize]));
@@ -214,9 +219,12 @@ impl<'a> Sieve<'a> {
         };
         self.decode_ahead(wanted, load, |(block, mask), offsets| {
             let mut kept = 0;
-            for (offsets, wanted, start) in runs(offsets, mask) {
-                let add = |bits: u64, place: u32| bits | u64::from(passes(seq(offsets[place as usize % RUN]))) << place;
-                kept |= Mask::from(ones(wanted).fold(0, add)) << start;
+            for (offsets, wanted, start) in runs(offsets, mask).filter(|&(_, wanted, _)| wanted != 0) {
+                match base.filter(|_| wanted.count_ones() > FEW_POSTINGS) {
+                    Some(base) => seqs.iter_mut().zip(offsets).for_each(|(seq, &it)| *seq = base + Seq::from(it)),
+                    None => ones(wanted).map(|it| it as usize % RUN).for_each(|it| seqs[it] = seq(offsets[it])),
+                }
+                kept |= Mask::from(passing_of(&seqs, wanted)) << start;
             }
             passing.push(block as usize, kept);
         });

@@ -108,7 +108,7 @@ pub(super) fn each_row_in_members(members: &Members, seqs: &[Seq], mut each: imp
         ahead.next().map(load);
         for (place, seqs) in members.by_seqs(seqs) {
             let Member { segment, first_row, .. } = &members.all()[place];
-            seqs.iter().for_each(|&seq| each(first_row + segment.rows.row_near(seq)));
+            segment.rows.rows_near(seqs, |row| each(first_row + row));
         }
     }
 }

@@ -137,6 +137,7 @@ impl<'a> Part<'a> {
 
     /// A column of numbers, unless no row here has any in it.
     pub fn numbers(&self, column: ColumnId) -> Option<Numbers<'a>> {
+        self.note_search_of(column);
         Numbers::new(self.kind, ColumnKey::Numbers(column))
     }
 
@@ -150,13 +151,19 @@ impl<'a> Part<'a> {
 
     /// A column of keywords, unless no row here has any in it.
     pub fn keywords(&self, column: ColumnId) -> Option<Keywords<'a>> {
+        self.note_search_of(column);
+        Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
+    }
+
+    /// Has later merges prefer a column, when they choose those that lists have codes for.
+    #[inline]
+    fn note_search_of(&self, column: ColumnId) {
         // A merge asks all of its segments, so one of a run's will do.
         match self.kind {
             Kind::Segment(segment, _) => segment.searched.add(column),
             Kind::Segments(members) => members.all().last().into_iter().for_each(|it| it.segment.searched.add(column)),
             Kind::Memtable(..) => {}
         }
-        Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
     }
 
     /// Appends the values at some places of one of its lists, in any order, in a column where no row has several.

@@ -171,6 +171,16 @@ impl<'a> Postings<'a> {
         }
     }
 
+    /// Starts loading the first of its [attachments](Self::attachments).
+    pub fn prefetch_attachments(&self) {
+        self.payload().inspect(Payload::prefetch_attachments);
+    }
+
+    /// Starts loading what a test of a column begins with, in a list that is too short for codes.
+    pub fn prefetch_records(&self) {
+        self.payload().inspect(Payload::prefetch_records);
+    }
+
     /// Starts loading what a scan begins with: the features of its newest postings, and its widest bounds in a column.
     pub fn prefetch_for_scan(&self, numbers: Option<Numbers<'a>>) {
         let Of::Segment(list) = self.of else { return };

@@ -8,7 +8,7 @@ use super::{Numbers, Sieve};
 use crate::{BLOCK, Mask};
 use epochal_segment::column::Bounds;
 use epochal_segment::mask::{self, Masks, Verdict};
-use epochal_segment::{CONTENT_BYTES, Cells, CodeRanges, Payload, Stride, each_item};
+use epochal_segment::{CONTENT_BYTES, CodeRanges, Payload, Stride, each_item};
 use std::ops::{Range, RangeInclusive};
 use wide::{u8x16, u16x8};
 
@@ -184,14 +184,19 @@ impl<'a> Sieve<'a> {
         {
             extremes.narrow(&interval.values, &mut open);
         }
+        let in_records = self.postings.values(numbers).filter(|_| !open.is_empty());
+        if let Some(passing) = in_records.and_then(|it| it.within(&interval.values, interval.or_missing, &open)) {
+            return passing;
+        }
         let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
         let takes_missing = interval.or_missing && numbers.bounds().missing;
-        let is_in_rows = |cells: &Cells| cells.may_be_copied() && !takes_missing && !self.postings.covers(numbers);
-        let Some(cells) = numbers.in_segment().filter(is_in_rows) else { return self.test_rows(numbers, open, passes) };
+        if takes_missing || self.postings.covers(numbers) || !numbers.may_be_copied() {
+            return self.test_rows(numbers, open, passes);
+        }
         let (mut seqs, mut rows, mut values) = (Vec::new(), Vec::with_capacity(open.len()), Vec::new());
         self.append_seqs(&open, &mut seqs);
         self.part.each_row(&seqs, |row| rows.push(row));
-        if let Some(near) = cells.places_near(&rows, &interval.values) {
+        if let Some(near) = numbers.places_near(&rows, &interval.values) {
             rows = near.iter().map(|&place| rows[place as usize]).collect();
             open = open.pick(near.into_iter());
         }

@@ -1,6 +1,7 @@
 //! The store through its public interface: against a model, under faults, on real threads, and rule by rule.
 
 mod attachments;
+mod codes;
 mod copies;
 mod damage;
 mod dead_file;
@@ -10,6 +11,7 @@ mod liveness;
 mod merging;
 mod model;
 mod packing;
+mod records;
 mod rules;
 mod sweeps;
 mod texts;

@@ -60,11 +60,14 @@ pub fn describe(dice: &mut Dice, index: &Index) -> Draft {
         ("/", "/_settings"),
         ("/", "/_alias"),
         ("/", "/_refresh"),
+        ("/", "/_flush"),
+        ("/", "/_forcemerge"),
         ("/_alias/", ""),
         ("/_cat/indices/", ""),
         ("/_cat/shards/", ""),
     ]);
-    Draft::new("GET", format!("{before}{names}{after}"), parameters(dice, &[]), String::new())
+    let method = if after == "/_forcemerge" { "POST" } else { "GET" };
+    Draft::new(method, format!("{before}{names}{after}"), parameters(dice, &[]), String::new())
 }
 
 pub fn field_caps(dice: &mut Dice, index: &Index) -> Draft {

@@ -3,6 +3,7 @@
 //! As a rule each ring is one search, which its cells drive, and whose count tells whether there is another ring. But a filter may
 //! leave nothing in most cells. A *census* then counts its matches by their cells, which every row has as a column. That tells
 //! all the rings at once, and only the cells that have a match are read. Both ways give the same candidates.
+//! A [narrow](Rings::narrow) filter on terms always has a census, which its [last ring](Rings::last) goes by.
 
 use super::super::{Groups, Searcher, holds_throughout};
 use super::all_of;
@@ -15,8 +16,8 @@ use epochal_vectors::{Codebook, Estimator, Point, Rings};
 use foldhash::HashMap;
 use std::sync::Arc;
 
-/// A filter that has lists of its own, and no more matches than so many short lists have postings, has its census at once.
-const SHORT_LISTS_FOR_A_CENSUS: u64 = 4;
+/// The census of a filter without lists scans every document. For those of so many cells, that costs what it does to read one cell.
+const CELLS_COUNTED_FOR_ONE_READ: usize = 16;
 /// A candidate is held as a hit and with its score, and a cell in the steps that are under way.
 const MEMORY_FOR_A_CANDIDATE: usize = 256;
 const MEMORY_FOR_A_CELL: usize = 512;
@@ -93,25 +94,22 @@ impl<'a> Candidates<'a> {
         account.charge(MEMORY_FOR_A_CANDIDATE * wanted.page.max(wanted.max_exhaustive))?;
         let mut this = Candidates { wanted, hits: Vec::new(), are_few: false, cells: Vec::new(), matches: 0, account };
         let few = wanted.max_exhaustive as u64;
-        let mut wants_census = false;
+        let (has_lists, mut is_narrow) = (has_lists(wanted.filter), false);
         // Only this tells how many documents some nested vectors are of.
-        let mut is_counted = has_lists(wanted.filter) || searcher.index.schema.is_nested(wanted.target.field);
+        let mut is_counted = has_lists || searcher.index.schema.is_nested(wanted.target.field);
         if is_counted {
-            let narrow = few.max(SHORT_LISTS_FOR_A_CENSUS * u64::from(searcher.groups.limits().short_list));
+            let narrow = if has_lists && !codebook.open().is_empty() { few.max(Rings::narrow(codebook)) } else { few };
             let count = count_of(&searcher.search(&Search { count_up_to: narrow, ..this.of_filter(0) }).await?);
             if count <= few {
                 return this.list_all(searcher).await;
             }
-            wants_census = count <= narrow && !codebook.open().is_empty();
+            is_narrow = count <= narrow;
         }
 
         let mut rings =
             Rings::new(codebook, wanted.target.space, wanted.point, wanted.breadth, wanted.min_matches as u64);
-        while !wants_census {
-            let ring = rings.next(this.matches);
-            if ring.is_empty() {
-                break;
-            }
+        let (mut ring, mut wants_census) = (rings.next(0), is_narrow);
+        while !ring.is_empty() && !wants_census {
             this.matches += this.read(searcher, &ring).await?;
             this.cells.extend(ring);
             let has_read_all = codebook.open().is_empty() && codebook.retired().is_empty();
@@ -124,16 +122,25 @@ impl<'a> Candidates<'a> {
                 }
             }
             let is_sparse = this.matches < this.cells.len() as u64 && *wanted.filter != Query::All;
-            wants_census = (is_sparse || rings.is_far(this.matches)) && rings.will_go_on(this.matches);
+            let may_skip_cells = is_sparse || rings.is_far(this.matches);
+            ring = rings.next(this.matches);
+            wants_census =
+                may_skip_cells && (has_lists || CELLS_COUNTED_FOR_ONE_READ * ring.len() > codebook.cells().count());
         }
-        if wants_census {
-            let census = this.census(searcher).await?;
-            let mut unread = Vec::new();
-            while let ring @ [_, ..] = &rings.next(this.matches)[..] {
-                for (cell, matches) in ring.iter().filter_map(|cell| Some((cell, census.get(&cell.0.number())?))) {
+        if !ring.is_empty() {
+            let (mut left, mut unread) = (this.census(searcher).await?, Vec::new());
+            let all = left.values().sum();
+            while !ring.is_empty() {
+                for (cell, matches) in ring.iter().filter_map(|cell| Some((cell, left.remove(&cell.0.number())?))) {
                     unread.push(*cell);
                     this.matches += matches;
                 }
+                ring = rings.next(this.matches);
+            }
+            if is_narrow {
+                let last = rings.last(all, unread.len(), |cell| left.contains_key(&cell.number()));
+                this.matches += last.iter().map(|(cell, _)| left[&cell.number()]).sum::<u64>();
+                unread.extend(last);
             }
             this.read(searcher, &unread).await?;
             this.cells.extend(unread);

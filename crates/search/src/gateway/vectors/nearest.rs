@@ -16,13 +16,10 @@
 //!
 //! A radial search is one for [`FIRST_RADIAL_K`] neighbours, and then for ten times as many, until one of them is outside the radius.
 
-use super::super::{Groups, Searcher};
+use super::super::{Groups, KnownMatch, Searcher};
 use super::candidates::{Candidates, Wanted, bound_of, cell_of, seq_no_of};
 use super::has_vectors;
-use crate::order::{compare_hits, is_led_by_score, score_number};
-use epochal_model::{
-    Bool, Cell, Error, ErrorKind, Found, Hit, Nearest, Query, Search, Seq, SortBy, SortKey, Target, Total, Value,
-};
+use epochal_model::{Bool, Cell, Error, ErrorKind, Found, Hit, Nearest, Query, Search, Seq, Target};
 use epochal_vectors::{Codebook, Point};
 use foldhash::HashSet;
 use std::cmp::Reverse;
@@ -91,34 +88,18 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// The answer to a search for just the neighbours, if nothing but their scores and seqs order them. That spares it a round trip.
     pub(super) async fn answer_by_neighbours(&self, search: &Search) -> Result<Option<Found>, Error> {
-        let Search { query: Query::Nearest(nearest), sort, after: None, from, size, count_up_to, aggregations } =
-            search
-        else {
-            return Ok(None);
-        };
-        let is_known = |key: &SortKey| matches!(key.by, SortBy::Score | SortBy::Seq | SortBy::SeqNo);
-        if !is_led_by_score(sort)
-            || !sort.iter().all(is_known)
-            || !aggregations.is_empty()
-            || has_vectors(&nearest.filter)
-        {
+        let Query::Nearest(nearest) = &search.query else { return Ok(None) };
+        if !KnownMatch::suffices_for(search) || has_vectors(&nearest.filter) {
             return Ok(None);
         }
-        let (neighbours, _) = self.neighbours(nearest).await?;
-        let hit = |Neighbour { score, candidate }: &Neighbour| {
-            let value = |key: &SortKey| match key.by {
-                SortBy::Score => score_number((*score).into()),
-                SortBy::Seq => candidate.seq as i64,
-                _ => seq_no_of(candidate),
-            };
-            Hit { sort: sort.iter().map(|key| Some(Value::Number(value(key)))).collect(), ..*candidate }
+        let known = |Neighbour { score, candidate }: Neighbour| KnownMatch {
+            seq: candidate.seq,
+            slot: candidate.slot,
+            seq_no: seq_no_of(&candidate),
+            score,
         };
-        let mut hits = Vec::from_iter(neighbours.iter().map(hit));
-        hits.sort_by(|a, b| compare_hits(sort, a, b));
-        let (hits, count) = (Vec::from_iter(hits.into_iter().skip(*from).take(*size)), neighbours.len() as u64);
-        let total = if count > *count_up_to { Total::MoreThan(*count_up_to) } else { Total::Exactly(count) };
-        let max_score = neighbours.first().map(|best| best.score).filter(|_| !hits.is_empty());
-        Ok(Some(Found { total, hits, max_score, aggregations: Vec::new() }))
+        let matches = Vec::from_iter(self.neighbours(nearest).await?.0.into_iter().map(known));
+        Ok(Some(KnownMatch::answer(search, &matches)))
     }
 
     /// The best is first, and of equals the one that was written last.

@@ -170,7 +170,7 @@ impl<'a> Counters<'a> {
         counts.map(|it| (it.matches, &it.counts[..]))
     }
 
-    /// Counts a whole list by its tally, less the matches that have died since.
+    /// Counts a stretch of a list by its tally, less the matches that have died since.
     pub fn count_by_tally(&mut self, list: &DriverList<'a>, tally: &Tally, died: &Masks) -> Option<()> {
         let own = self
             .enter(list, tally.counts.len(), usize::MAX)
@@ -229,7 +229,8 @@ impl<'a> Counters<'a> {
         }))
     }
 
-    fn leave(&mut self) {
+    /// Hands over what has been counted in place, so that the next counts begin at zero.
+    pub fn leave(&mut self) {
         let Some(ListCounts { part, branches, counts, .. }) = self.in_place.take() else { return };
         let mut rest = &counts[..];
         for branch in &branches {

@@ -3,7 +3,7 @@
 use crate::packing::PackedSeqs;
 use crate::step::Reply;
 use epochal_model::{Epoch, Seq, Term};
-use epochal_store::{BLOCK, Snapshot, prefetch};
+use epochal_store::{BLOCK, RUN, Snapshot, ones, prefetch};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +22,9 @@ pub struct Chunk {
 const BITS: u64 = 63;
 /// The seqs in one line of the cache.
 pub const LINE_SPAN: usize = 8 * BITS as usize;
+
+/// The seqs of a run are looked up in a plain copy of the bitmap, if they lie within so many words, and are at least as many.
+const MAX_COPIED_WORDS: usize = 64;
 
 /// Whichever is smaller.
 enum Set {
@@ -108,9 +111,24 @@ impl Chunk {
         }
     }
 
-    /// Whether it has a seq of its range. Those that one `reading` is used for must ascend.
+    /// The `wanted` places of a run whose seqs it has. There must be some, all of its range. Those of one `reading` must ascend.
     #[inline]
-    pub fn contains(&self, seq: Seq, reading: &mut Reading) -> bool {
+    pub fn having(&self, seqs: &[Seq; RUN], wanted: u64, reading: &mut Reading) -> u64 {
+        if let Set::Bitmap { first, words } = &self.set
+            && let Some(present) = having_close_seqs(*first, words, seqs, wanted, reading)
+        {
+            return present;
+        }
+        // It stays in registers.
+        let mut own = Reading { ..*reading };
+        let present = pick(seqs, wanted, |seq| self.contains(seq, &mut own).into());
+        *reading = own;
+        present
+    }
+
+    /// Whether it has one seq.
+    #[inline(always)]
+    fn contains(&self, seq: Seq, reading: &mut Reading) -> bool {
         match &self.set {
             Set::Bitmap { first, words } => {
                 let bit = seq.wrapping_sub(*first);
@@ -126,6 +144,39 @@ impl Chunk {
             }
         }
     }
+}
+
+/// Each word is verified once, and leaves its parity behind, so that a seq takes no division. `None` if the seqs are too far apart.
+#[inline]
+fn having_close_seqs(first: Seq, words: &[u64], seqs: &[Seq; RUN], wanted: u64, reading: &mut Reading) -> Option<u64> {
+    let [lowest, highest] = [wanted.trailing_zeros(), wanted.ilog2()].map(|place| seqs[place as usize % RUN]);
+    let (start, end) = (lowest.checked_sub(first)? / BITS, (highest - first) / BITS + 1);
+    let words = words.get(start as usize..end as usize)?;
+    (words.len() <= MAX_COPIED_WORDS.min(wanted.count_ones() as usize)).then_some(())?;
+
+    // Each word of the copy has one more bit of the next word than the last had.
+    let (mut plain, mut odd, mut next) = ([0; MAX_COPIED_WORDS], 0, 0);
+    for (place, &word) in words.iter().enumerate().rev() {
+        let bits = word & !(1 << BITS);
+        plain[place] = bits >> place | next << (BITS as usize - place);
+        (odd, next) = (odd | word.count_ones(), bits);
+    }
+    reading.is_damaged |= odd % 2 == 1;
+    let origin = first + start * BITS;
+    let bit_of = |seq: Seq| {
+        let bit = seq.wrapping_sub(origin);
+        plain[bit as usize / 64 % MAX_COPIED_WORDS] >> (bit % 64) & 1
+    };
+    Some(match wanted.count_ones() as usize > RUN / 2 {
+        true => wanted & seqs.iter().rfold(0, |bits, &seq| 2 * bits + bit_of(seq)),
+        false => pick(seqs, wanted, bit_of),
+    })
+}
+
+/// The `wanted` places whose seqs have a `bit` of 1.
+#[inline(always)]
+fn pick(seqs: &[Seq; RUN], wanted: u64, mut bit: impl FnMut(Seq) -> u64) -> u64 {
+    ones(wanted).fold(0, |bits, place| bits | bit(seqs[place as usize % RUN]) << place)
 }
 
 /// What is kept from one look at a chunk to the next.
@@ -185,5 +236,34 @@ fn a_chunk_with_a_flipped_bit_tells_nothing() {
         words[0] ^= 1;
         chunk.contains(1, &mut reading);
         assert!(reading.is_damaged && Chunk::joined(&[Arc::new(chunk)]).is_none());
+    }
+}
+
+#[test]
+fn a_run_of_seqs_is_looked_up_as_each_would_be_and_shows_a_flipped_bit() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..4000 {
+        let (start, one_in, gap) =
+            (rng.u64(..300), [1, 2, 20, 400][rng.usize(..4)], [1, 8, 64, 126, 200][rng.usize(..5)]);
+        let postings = Vec::from_iter((start..rng.u64(start..9000)).filter(|_| rng.u32(..one_in) == 0));
+        let mut chunk = Chunk::new(0..20_000, Epoch(1), &[(postings.clone(), 20_000)]);
+        let mut seq = rng.u64(..3000);
+        let mut seqs: [Seq; RUN] = std::array::from_fn(|_| {
+            seq += rng.u64(1..=gap);
+            seq
+        });
+        let wanted = [u64::MAX, rng.u64(..) | rng.u64(..), rng.u64(..) & rng.u64(..)][rng.usize(..3)];
+        ones(!wanted).for_each(|place| seqs[place as usize] = rng.u64(..));
+
+        let mut reading = Reading::default();
+        let expected = pick(&seqs, wanted, |seq| postings.binary_search(&seq).is_ok().into());
+        assert_eq!((chunk.having(&seqs, wanted, &mut reading), reading.is_damaged), (expected, false));
+        if let Set::Bitmap { first, words } = &mut chunk.set
+            && let Some(place) = ones(expected).last()
+        {
+            words[((seqs[place as usize] - *first) / BITS) as usize] ^= 1 << rng.u32(..64);
+            chunk.having(&seqs, wanted, &mut reading);
+            assert!(reading.is_damaged);
+        }
     }
 }

@@ -18,7 +18,7 @@ use crate::shortcut::Shortcut;
 use crate::step::List;
 use chunk::{LINE_SPAN, Reading};
 use epochal_model::{Epoch, IndexId, Seq, Term};
-use epochal_store::{Masks, Sieve, Verdict};
+use epochal_store::{Masks, Sieve, Verdict, ones};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -223,11 +223,19 @@ impl CachedList {
             }
             loading[0].prefetch(seq)
         };
-        let certain = sieve.test_seqs(&wanted, (LINE_SPAN, load), |seq| {
-            while testing[0].seqs.end <= seq {
-                (testing, reading.passed) = (&testing[1..], 0);
+        let certain = sieve.test_seqs(&wanted, (LINE_SPAN, load), |seqs, mut wanted| {
+            let mut present = 0;
+            while wanted != 0 {
+                while testing[0].seqs.end <= seqs[wanted.trailing_zeros() as usize] {
+                    (testing, reading.passed) = (&testing[1..], 0);
+                }
+                let is_beyond = |&place: &u32| seqs[place as usize] >= testing[0].seqs.end;
+                let beyond = is_beyond(&wanted.ilog2()).then(|| ones(wanted).find(is_beyond)).flatten();
+                let later = beyond.map_or(0, |first| wanted >> first << first);
+                present |= testing[0].having(seqs, wanted & !later, &mut reading);
+                wanted = later;
             }
-            testing[0].contains(seq, &mut reading)
+            present
         });
         // What a damaged chunk covers is probed for, as if it had not been copied.
         if reading.is_damaged { Verdict::at_most(wanted | newer) } else { Verdict::of(certain, newer) }
