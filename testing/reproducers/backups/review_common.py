@@ -1,0 +1,1 @@
+../shared/review_common.py

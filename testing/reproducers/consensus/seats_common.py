@@ -1,0 +1,1 @@
+../shared/seats_common.py

@@ -1,0 +1,1 @@
+../shared/backed_cluster.py

@@ -1,0 +1,1 @@
+../shared/follow_common.py

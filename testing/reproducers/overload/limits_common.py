@@ -1,0 +1,1 @@
+../shared/limits_common.py

@@ -1,0 +1,1 @@
+../shared/clients_common.py

@@ -1,0 +1,1 @@
+../shared/storage_common.py

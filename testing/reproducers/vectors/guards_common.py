@@ -1,0 +1,1 @@
+../shared/guards_common.py

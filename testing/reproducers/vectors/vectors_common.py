@@ -1,0 +1,1 @@
+../shared/vectors_common.py

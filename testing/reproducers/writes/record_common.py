@@ -1,0 +1,1 @@
+../shared/record_common.py
