@@ -21,9 +21,11 @@ impl ClusterVersion {
     pub const V9: ClusterVersion = ClusterVersion(9);
     /// The messages, formats and rules of release 0.10. `docs/upgrading.md` lists them.
     pub const V10: ClusterVersion = ClusterVersion(10);
+    /// The messages, formats and rules that it took to mend the bugs of version 10.
+    pub const V11: ClusterVersion = ClusterVersion(11);
 
     /// The last of those above.
-    pub const NEWEST: ClusterVersion = ClusterVersion::V10;
+    pub const NEWEST: ClusterVersion = ClusterVersion::V11;
 }
 
 impl Default for ClusterVersion {
