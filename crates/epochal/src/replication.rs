@@ -33,6 +33,9 @@ pub struct Promote {
     /// Do not wait for the source. Whatever it has not saved is lost
     #[arg(long)]
     force: bool,
+    /// Do not wait for the deletes that a snapshot of release 0.10 lacks, though a late external version may then bring back a document
+    #[arg(long)]
+    forget_deletes: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -51,12 +54,13 @@ pub fn follow(Follow { repository, allow_stale_reads, target }: &Follow) -> Resu
     Ok(writeln!(stdout(), "This cluster {}.", describe(&watch(gateways, is_over)?))?)
 }
 
-pub fn promote(Promote { force, target }: &Promote) -> Result<()> {
+pub fn promote(Promote { force, forget_deletes, target }: &Promote) -> Result<()> {
     let gateways = &mut target.connect()?;
     let was_fenced = status(gateways)?["status"] == "FENCED";
     // It may take longer than any request, so the status tells when it has ended.
     let stop = format!("{ENDPOINTS}/_stop?timeout=5s");
-    match gateways.present().send::<Value>("POST", &stop, &json!({"force": force}).to_string()) {
+    let order = json!({"force": force, "forget_deletes": forget_deletes}).to_string();
+    match gateways.present().send::<Value>("POST", &stop, &order) {
         Err(error) if error.downcast_ref().is_none_or(|it: &Refused| it.kind != "outcome_unknown_exception") => {
             return Err(error);
         }

@@ -255,13 +255,19 @@ impl Progress {
     async fn light_beacon(
         &self,
         store: &Store,
-        Head { name, uuid, cluster, epoch, has_deletes, .. }: &Head,
+        Head { name, uuid, cluster, epoch, has_originals, has_deletes, .. }: &Head,
     ) -> Result<bool> {
-        let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| *has_deletes) else {
+        let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| *has_originals) else {
             return Ok(true);
         };
-        let beacon =
-            Beacon { snapshot: name.clone(), uuid: uuid.clone(), epoch: *epoch, stream, after, has_deletes: true };
+        let beacon = Beacon {
+            snapshot: name.clone(),
+            uuid: uuid.clone(),
+            epoch: *epoch,
+            stream,
+            after,
+            has_deletes: *has_deletes,
+        };
         match store.sound_segment(&beacon.stream, after).await? {
             Some(first) if beacon.may_begin_with(&first) => {
                 store.replace_root(&beacon_path(*cluster), &beacon).await.map(|()| true)

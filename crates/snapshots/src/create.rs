@@ -167,7 +167,7 @@ impl Job for Create {
         let (definitions, indexes, partitions) = step.request().read(at(pin, step.time_left()), survey).await?.value?;
 
         let uuid = format!("{:016x}{:016x}", gateway.host().random(), gateway.host().random());
-        let is_at_10 = gateway.known_cluster_version() >= ClusterVersion::V10;
+        let version = gateway.known_cluster_version();
         let head = Head {
             name: self.name.clone(),
             uuid: uuid.clone(),
@@ -183,8 +183,8 @@ impl Job for Create {
             streams: Some(streams),
             log_time: Some(present.log_time),
             order: None,
-            has_originals: is_at_10,
-            has_deletes: is_at_10,
+            has_originals: version >= ClusterVersion::V10,
+            has_deletes: version >= ClusterVersion::V11,
         };
         let write = async {
             let begun = announce(&store, head, pin, &indexes).await?;

@@ -82,7 +82,7 @@ pub struct Head {
     /// Whether its documents have their `_seq_no` and their `_epoch`, as they do from cluster version 10 on.
     #[serde(default)]
     pub has_originals: bool,
-    /// Whether its lists have their [`List::deletes`], as they do from cluster version 10 on.
+    /// Whether its lists have their [`List::deletes`], as they do from cluster version 11 on.
     #[serde(default)]
     pub has_deletes: bool,
 }
@@ -278,7 +278,7 @@ pub struct Beacon {
     pub epoch: Epoch,
     pub stream: String,
     pub after: Epoch,
-    /// See [`Head::has_deletes`]. No load begins without them.
+    /// See [`Head::has_deletes`].
     #[serde(default)]
     pub has_deletes: bool,
 }

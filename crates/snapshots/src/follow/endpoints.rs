@@ -24,6 +24,8 @@ use tokio::time::{Instant, sleep};
 const EPOCH_LEAP: u64 = 1_000_000_000_000;
 /// For so long, `_start` waits for a backup that has just been begun.
 const WAIT_FOR_A_BEACON: Duration = Duration::from_secs(15);
+/// For so long, a deleted document's version is promised to carry on.
+const VERSIONS_OF_DELETES_LAST: Duration = Duration::from_secs(10 * 60);
 const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
@@ -73,6 +75,7 @@ impl Snapshots {
         request.params.finish()?;
         let mut body = request.object("stop replication")?;
         let is_forced = body.read("force", json::flag)?.unwrap_or(false);
+        let may_forget_deletes = body.read("forget_deletes", json::flag)?.unwrap_or(false);
         body.finish()?;
         let Request { gateway, deadline, .. } = request;
         let replication = gateway.replication(deadline.left()).await?;
@@ -85,6 +88,9 @@ impl Snapshots {
         } else if let Some(following) = replication.follower() {
             if !is_forced {
                 self.check_first(&request, following).await?;
+                if !may_forget_deletes && matches!(following.order, FollowerOrder::Follow | FollowerOrder::Pause) {
+                    check_deletes_have_lapsed(&request, following).await?;
+                }
             }
             let order = if is_forced { FollowerOrder::Force } else { FollowerOrder::Promote };
             match give_order(&request, order, None).await {
@@ -102,16 +108,9 @@ impl Snapshots {
         }
     }
 
-    /// Refuses to promote a follower that lacks something, or whose source has another successor. If the store is away, the job
-    /// finds the latter out later.
+    /// Refuses to promote a follower whose source has another successor. If the store is away, the job finds that out later.
     async fn check_first(&self, request: &Request<'_>, following: &Following) -> Result<()> {
-        let task = task_of(request, following).await?;
-        if continuous::status(&task, "has_deletes") != true {
-            let reason = "this follower has loaded a snapshot of a build that saved no versions of deleted documents; \
-                          found a new follower, or give [force]";
-            return Err(Failure::new(409, "replication_exception", reason));
-        }
-        let source = continuous::status(&task, "source");
+        let source = continuous::status(&task_of(request, following).await?, "source");
         let source = source.as_str().and_then(|digits| u64::from_str_radix(digits, 16).ok());
         let check = async {
             let repository = Repository::find(request, &following.repository).await?;
@@ -124,6 +123,27 @@ impl Snapshots {
             _ => Ok(()),
         }
     }
+}
+
+/// A snapshot of cluster version 10 lacks the versions of deleted documents. So long as the source keeps some that the follower never had, a late write
+/// with an external version could bring a document back there.
+async fn check_deletes_have_lapsed(request: &Request<'_>, following: &Following) -> Result<()> {
+    let task = task_of(request, following).await?;
+    if continuous::status(&task, "has_deletes") == true {
+        return Ok(());
+    }
+    let snapshot = continuous::status(&task, "snapshot_time_in_millis").as_i64();
+    let replayed = following.points.last().zip(snapshot).map_or(0, |(point, taken)| point.time.0.saturating_sub(taken));
+    let left = VERSIONS_OF_DELETES_LAST.saturating_sub(Duration::from_millis(replayed.max(0) as u64));
+    if left.is_zero() {
+        return Ok(());
+    }
+    let reason = format!(
+        "the follower lacks the versions of documents that were deleted just before its snapshot, so a late write with an \
+         external version could bring one back; let it follow for {} s more, or give [forget_deletes] if no client sends versions",
+        left.as_secs() + 1
+    );
+    Err(Failure::new(409, "replication_exception", reason))
 }
 
 /// Answers once the follower stays at one epoch.
@@ -281,11 +301,7 @@ pub(super) async fn find_source(
         }
     };
     let beacon: Beacon = store.required(&beacon_path(source)).await?;
-    if !beacon.has_deletes {
-        return Err(refusal(
-            "has a snapshot without the versions of deleted documents; upgrade the source, and wait for its next snapshot",
-        ));
-    } else if own_epoch.0 < beacon.epoch.0 + EPOCH_LEAP / 2 {
+    if own_epoch.0 < beacon.epoch.0 + EPOCH_LEAP / 2 {
         let origin = (beacon.epoch.0 + EPOCH_LEAP / 2).div_ceil(EPOCH_LEAP) * EPOCH_LEAP;
         return Err(refusal(&format!(
             "can be followed only by a cluster whose epochs are far above the source's; found one with --after-epoch {origin}"

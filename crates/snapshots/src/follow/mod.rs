@@ -72,6 +72,8 @@ pub struct Progress {
     /// The source's number, and what it has last loaded from.
     source: u64,
     beacon: Beacon,
+    /// When that snapshot was taken, once it has been read.
+    snapshot_time: Option<Time>,
     /// See [`Plan::offset`].
     offset: u32,
     /// The epoch that the next segment follows.
@@ -149,6 +151,7 @@ impl Job for Follow {
             repository,
             source,
             beacon,
+            snapshot_time: None,
             offset,
             after,
             phase: Phase::Beginning,
@@ -233,6 +236,7 @@ impl Job for Follow {
         json!({
             "phase": phase,
             "source": format!("{:016x}", progress.source),
+            "snapshot_time_in_millis": progress.snapshot_time,
             "has_deletes": progress.beacon.has_deletes,
             "total": progress.total,
             "created": progress.documents,
@@ -261,6 +265,7 @@ impl Progress {
         self.offset = following(step).await?.last_index;
         (self.after, self.beacon, self.phase) = (beacon.after, beacon, Phase::Loading(Default::default(), None));
         (self.blueprint, self.has_last, self.total, self.documents, self.error) = Default::default();
+        self.snapshot_time = None;
         Ok(())
     }
 
@@ -388,6 +393,7 @@ impl Opened {
         mapped: Option<(usize, usize)>,
     ) -> Result<()> {
         let manifest = self.manifest(&progress.beacon).await?;
+        progress.snapshot_time = Some(manifest.head.started);
         let first = self.first_segment(&progress.beacon).await?;
         let plan = self.plan(&first, progress.offset).await?;
         let kept = manifest.indexes.iter().filter(|(id, _)| plan.destination(**id).is_some());
@@ -426,7 +432,7 @@ impl Opened {
     /// The source's, if it names a snapshot that lies beyond a segment which is missing or damaged.
     async fn later_beacon(&self, progress: &Progress) -> Result<Option<Beacon>> {
         let beacon: Option<Beacon> = self.store.root(&beacon_path(progress.source)).await?;
-        Ok(beacon.filter(|it| it.has_deletes && it.epoch > progress.after.max(progress.beacon.epoch)))
+        Ok(beacon.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)))
     }
 
     async fn plan(&mut self, segment: &Segment, offset: u32) -> Result<Arc<Plan>> {
