@@ -197,7 +197,9 @@ mod tests {
     fn a_null_type_an_exponent_and_empty_options_change_no_write() {
         let writes = |lines: &str| {
             let body = format!("{}\n", lines.replace('|', "\n")).into();
-            parse(&body, Some("a"), &Shared::default(), Meter::unlimited()).ok().map(|it| format!("{:?}", it.0))
+            // A script's write has the time of its request.
+            let meter = Meter { now: Some(epochal_model::WallTime(0)), ..Meter::unlimited() };
+            parse(&body, Some("a"), &Shared::default(), meter).ok().map(|it| format!("{:?}", it.0))
         };
         let version = r#"{"delete":{"_id":"1","version_type":"external","version":?}}"#;
         let script = r#"{"update":{"_id":"1"}}|{"script":{"source":"ctx._source.n = 1"?}}"#;
