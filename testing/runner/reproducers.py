@@ -16,7 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 FOLDER = ROOT / "testing/reproducers"
 SCRIPTS = {path.name: path for path in sorted(FOLDER.glob("*/*.py")) if path.resolve().parent.name != "shared"}
 LAST_RELEASE = "b6cd905b"
-RELEASES = re.compile(rf"2cfd397|de33e19|b2e1ba4|bb576157|{LAST_RELEASE}")
+RELEASES = re.compile(rf"2cfd397|de33e19|b2e1ba4|bb576157|1578a5ae|{LAST_RELEASE}")
 # Seconds by the clock and of CPU, for a script that has not been timed yet.
 UNTIMED = (60.0, 60.0)
 # Even a script that mostly waits starts a cluster, so a lane takes only so many.

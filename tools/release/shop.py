@@ -3,6 +3,7 @@
 Each function takes the release's cluster version, and leaves out what that version lacks. When a release stores something
 new, add it here.
 """
+import random
 
 TITLES = [
     "Oak table with ½ inch bolts", "Café chair, crème brûlée finish", "Running shoes for the runner's dog",
@@ -54,6 +55,17 @@ def analysis(version):
         analyzers |= {
             "lax": {"tokenizer": "standard", "filter": ["lowercase", "dull", "lax"]},
             "long": {"tokenizer": "standard", "filter": ["lowercase", "long"]},
+        }
+    if version >= 10:
+        filters |= {
+            "stems": {"type": "synonym", "synonyms": ["table, tables, desk"]},
+            "few": {"type": "limit", "max_token_count": 3},
+            "lines": {"type": "synonym", "synonyms": ["sofa, couch\ntv, telly"]},
+        }
+        analyzers |= {
+            "stems": {"tokenizer": "standard", "filter": ["lowercase", "porter_stem", "stems"]},
+            "few": {"tokenizer": "standard", "filter": ["lowercase", "few"]},
+            "lines": {"tokenizer": "standard", "filter": ["lowercase", "lines"]},
         }
     return {
         "filter": filters,
@@ -114,6 +126,9 @@ def definition(version):
         fields["title"]["copy_to"] = ["everything", "typed"]
         fields["typed"] = {"type": "search_as_you_type", "analyzer": "long"}
         settings["gc_deletes"] = "2h"
+    if version >= 10:
+        fields["title"]["fields"] |= {"stems": text("stems"), "few": {"type": "search_as_you_type", "analyzer": "few"},
+                                      "grams": {"type": "search_as_you_type", "analyzer": "starts"}, "lines": text("lines")}
     return {"settings": settings, "mappings": mappings, "aliases": {"current": {"is_write_index": True}}}
 
 
@@ -230,7 +245,35 @@ def searches(version):
     ]
 
 
+PICTURES = {
+    "settings": {"number_of_shards": 16, "knn": True},
+    "mappings": {"properties": typed(number="integer", message="text") | {
+        "look": {"type": "knn_vector", "dimension": 4},
+        "views": {"type": "nested", "properties": {"look": {"type": "knn_vector", "dimension": 4, "space_type": "cosinesimil"}}},
+    }},
+}
+
+
+def picture(number):
+    dice = random.Random(number)
+    vector = lambda: [dice.randrange(1, 256) / 4 for _ in range(4)]
+    return {"number": number, "look": vector()} | ({"views": [{"look": vector()}, {"look": vector()}]} if number < 50 else {})
+
+
+def searches_of_pictures(version):
+    """Any codebook gives these the same answers, since they look for a stored vector, or among so few that all are compared."""
+    nearest = lambda field, vector, k, **more: {"knn": {field: {"vector": vector, "k": k, **more}}}
+    queries = [nearest("look", picture(number)["look"], 1) for number in range(0, 5000, 250)]
+    queries += [
+        nearest("look", [30, 30, 30, 30], 10, filter={"range": {"number": {"lt": 200}}}),
+        {"nested": {"path": "views", "query": nearest("views.look", picture(7)["views"][1]["look"], 3)}},
+    ]
+    return [ranked(query) for query in queries if version >= 10]
+
+
 def delicate_fields(version):
     """The fields of `shop` whose analyzers cut their texts in ways that a later version may correct, with those texts."""
     fields = dict.fromkeys(["sku.parts", "sku.graph", "sku.cut", "sku.replaced"] * (version >= 6), SKUS)
+    fields |= dict.fromkeys(["title.stems", "title.few._2gram", "title.lines"] * (version >= 10), TITLES)
+    fields |= dict.fromkeys(["title.grams._2gram"] * (version >= 10), TITLES[3:5])
     return fields | dict.fromkeys(["title.lax", "typed._2gram"] * (version >= 9), TITLES)

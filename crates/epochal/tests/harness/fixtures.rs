@@ -1,7 +1,7 @@
 //! The small data directories in `tests/formats`, one for each cluster version.
 
 use super::Server;
-use epochal_compat::{ClusterVersion, Supported};
+use epochal_compat::ClusterVersion;
 use serde_json::{Value, json};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -21,11 +21,11 @@ pub fn listing(number: u64) -> Value {
     json!({"title": format!("{colour} lamp number {number}"), "colour": colour, "price": number})
 }
 
-/// Takes a server of this build on such a directory.
-pub fn search_write_and_upgrade(mut server: Server) {
+/// Takes a server of this build on such a directory, and the version that it must be at.
+pub fn search_write_and_upgrade(mut server: Server, version: ClusterVersion) {
     let client = server.client();
     let cluster_version = || client.get("/_epochal/status").ok()["cluster_version"].take();
-    assert_eq!(cluster_version(), Supported::BUILD.oldest.0);
+    assert_eq!(cluster_version(), version.0);
     let red_prices = || {
         let search = json!({"query": {"match": {"title": "red"}}, "sort": ["price"], "size": 500});
         let found = client.post("/current/_search", search).ok();

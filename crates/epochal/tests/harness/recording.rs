@@ -15,6 +15,8 @@ pub struct Recording {
     dir: TempDir,
     exchanges: Vec<Exchange>,
     other_index: Option<&'static str>,
+    /// That of its directory, once this build can take it over.
+    version: ClusterVersion,
 }
 
 #[derive(Deserialize)]
@@ -36,6 +38,7 @@ pub enum Brought {
     Restored,
 }
 
+const RELEASE_10: &str = "1578a5ae";
 /// The keys of an answer that belong to the request and not to the data.
 const OF_THE_REQUEST: &[&str] = &["took", "epoch", "_scroll_id"];
 /// Those that a backup does not hold.
@@ -53,13 +56,19 @@ impl Recording {
         Recording::unpack(&format!("{commit}-cluster"))
     }
 
+    /// A cluster that had been a follower, and was promoted by force.
+    pub fn of_successor(commit: &str) -> Recording {
+        Recording::unpack(&format!("{commit}-successor"))
+    }
+
     fn unpack(name: &str) -> Recording {
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/releases/{name}.tar.xz"));
         let dir = TempDir::new().unwrap();
         stdout(Command::new("tar").arg("-xJof").arg(archive).arg("-C").arg(dir.path()).output().unwrap());
         let lines = fs::read_to_string(dir.path().join("answers.ndjson")).unwrap();
         let exchanges = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-        Recording { dir, exchanges, other_index: None }
+        let version = if name.starts_with(RELEASE_10) { ClusterVersion::V10 } else { Supported::BUILD.oldest };
+        Recording { dir, exchanges, other_index: None, version }
     }
 
     /// Lets the lists of mappings, settings and aliases have an index that was not recorded.
@@ -220,7 +229,7 @@ impl Recording {
     /// Checks this build's server on the recorded directory, before and after the upgrade is finished. It removes everything.
     pub fn assert_node_is_whole(&self, mut server: Server) {
         let client = server.client();
-        assert_eq!(version(&client), Supported::BUILD.oldest);
+        assert_eq!(version(&client), self.version);
         self.compare(&client, Brought::InPlace);
 
         server.upgrade();
@@ -235,7 +244,7 @@ impl Recording {
     pub fn assert_cluster_is_whole(&self, cluster: &Cluster) {
         let compare = || (0..3).for_each(|node| self.compare(&cluster.client(node), Brought::InPlace));
         let client = cluster.client(0);
-        assert_eq!(version(&client), Supported::BUILD.oldest);
+        assert_eq!(version(&client), self.version);
         let split_terms = client.get("/_epochal/status").ok()["split_terms"].take();
         assert!(split_terms.as_array().unwrap().iter().any(|it| it["term"] == "sale" && it["pieces"][1].is_number()));
         compare();

@@ -22,7 +22,7 @@ fn last_release() -> ClusterVersion {
 fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
     assert!(Supported::BUILD.oldest <= last_release(), "the last release cannot be upgraded from");
     for version in (Supported::BUILD.oldest.0..=last_release().0).map(ClusterVersion) {
-        search_write_and_upgrade(Server::start_from(&fixture(version)));
+        search_write_and_upgrade(Server::start_from(&fixture(version)), version);
     }
 }
 

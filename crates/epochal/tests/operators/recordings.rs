@@ -1,6 +1,6 @@
 //! All that each release stored is still there in this build, before and after the upgrade is finished, and can be removed.
 //!
-//! The directories of all but the last release need an earlier program, so `tests/releases` has those.
+//! The directories of all but the last two releases need an earlier program, so `tests/releases` has those.
 
 use crate::harness::{
     Brought, Cluster, Recording, Server, assert_all_can_be_removed, assert_refused, epochal, files, stdout,
@@ -23,6 +23,43 @@ fn restore_from_the_repository(commit: &str, snapshot: Option<&str>) {
     recording.compare(&cluster.client(0), Brought::Restored);
 }
 
+fn open(recording: &Recording) {
+    let cluster = recording.cluster();
+    cluster.up();
+    recording.assert_cluster_is_whole(&cluster);
+}
+
+#[test]
+fn a_node_of_1578a5ae_opens_whole() {
+    let recording = Recording::of_node("1578a5ae");
+    recording.assert_node_is_whole(Server::start_from(&recording.data()));
+}
+
+#[test]
+fn a_cluster_of_1578a5ae_opens_whole() {
+    open(&Recording::of_cluster("1578a5ae"));
+}
+
+#[test]
+fn a_follower_that_1578a5ae_promoted_opens_whole() {
+    open(&Recording::of_successor("1578a5ae"));
+}
+
+#[test]
+fn a_backup_of_1578a5ae_is_restored_whole() {
+    restore("1578a5ae");
+}
+
+#[test]
+fn a_snapshot_of_1578a5ae_is_restored_whole() {
+    restore_from_the_repository("1578a5ae", Some("last"));
+}
+
+#[test]
+fn a_continuous_backup_of_1578a5ae_is_restored_whole() {
+    restore_from_the_repository("1578a5ae", None);
+}
+
 #[test]
 fn a_node_of_b6cd905b_opens_whole() {
     let recording = Recording::of_node("b6cd905b");
@@ -31,10 +68,7 @@ fn a_node_of_b6cd905b_opens_whole() {
 
 #[test]
 fn a_cluster_of_b6cd905b_opens_whole() {
-    let recording = Recording::of_cluster("b6cd905b");
-    let cluster = recording.cluster();
-    cluster.up();
-    recording.assert_cluster_is_whole(&cluster);
+    open(&Recording::of_cluster("b6cd905b"));
 }
 
 #[test]

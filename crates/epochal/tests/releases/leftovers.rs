@@ -1,11 +1,11 @@
-//! A cluster at the last release's version may still need earlier rules. This build says so, and what it says can be done.
+//! A cluster at release 0.9's version may still need earlier rules. This build says so, and what it says can be done.
 //!
-//! The last release passes for the earlier ones here, as `EPOCHAL_MAX_VERSION` makes it.
+//! Release 0.9 passes for the earlier ones here, as `EPOCHAL_MAX_VERSION` makes it.
 
 use crate::harness::{
     Client, Cluster, Server, assert_refused, epochal, files, passing_for, stdout, this_build, wait_until,
 };
-use crate::{LAST, release, run};
+use crate::{STEPPING_STONE, release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::{Value, json};
 use std::fs;
@@ -19,7 +19,7 @@ fn prepare(client: &Client, dir: &Path) -> Output {
     epochal().arg("prepare-upgrade").arg(dir).args(["--url", &client.url]).output().unwrap()
 }
 
-/// Does all that the refusals say, while the last release runs in a node's or a cluster's directory.
+/// Does all that the refusals say, while release 0.9 runs in a node's or a cluster's directory.
 pub fn clear_leftovers(client: &Client, dir: &Path) {
     client.delete("/_search/point_in_time/_all").ok();
     loop {
@@ -33,21 +33,21 @@ pub fn clear_leftovers(client: &Client, dir: &Path) {
     }
 }
 
-/// Leaves the server running this build, at the last release's version.
-pub fn step_through_the_last_release(server: &mut Server) {
+/// Leaves the server running this build, at release 0.9's version.
+pub fn step_through_release_0_9(server: &mut Server) {
     finish_with_the_last_release(server);
     clear_leftovers(&server.client(), &server.data());
     server.restart_as(this_build(), ClusterVersion::NEWEST);
 }
 
 fn finish_with_the_last_release(server: &mut Server) {
-    server.restart_as(&release(LAST), ClusterVersion::V9);
+    server.restart_as(&release(STEPPING_STONE), ClusterVersion::V9);
     server.finish_upgrade();
     // The directory names the version once the node has heard of it.
     server.restart();
 }
 
-/// Gives the refusal, and leaves the last release running again.
+/// Gives the refusal, and leaves release 0.9 running again.
 fn refusal_of(server: &mut Server) -> String {
     server.kill();
     let before = files(&server.data());
@@ -61,7 +61,7 @@ fn refusal_of(server: &mut Server) -> String {
 
 #[test]
 fn an_idle_node_is_refused_for_its_logs_until_it_has_been_prepared() {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V8, None);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V8, None);
     let client = server.client();
     client.put("/shop/_doc/1", json!({"title": "oak table"})).ok();
     finish_with_the_last_release(&mut server);
@@ -82,9 +82,9 @@ fn an_idle_node_is_refused_for_its_logs_until_it_has_been_prepared() {
 #[test]
 fn a_directory_that_has_yet_to_name_the_clusters_version_is_waited_for() {
     let cluster = Cluster::unstarted();
-    let last = |arguments: &[&str]| run(Command::new(release(LAST)), &cluster, arguments);
+    let last = |arguments: &[&str]| run(Command::new(release(STEPPING_STONE)), &cluster, arguments);
     let port = format!("--port={}", cluster.ports.first);
-    run(passing_for(&release(LAST), ClusterVersion::V8), &cluster, &["cluster", "up", &port]);
+    run(passing_for(&release(STEPPING_STONE), ClusterVersion::V8), &cluster, &["cluster", "up", &port]);
     let (client, late) = (cluster.client(0), &cluster.data()[2]);
     last(&["cluster", "restart"]);
     assert_refused(prepare(&client, late), "finish-upgrade");
@@ -103,7 +103,7 @@ fn a_directory_that_has_yet_to_name_the_clusters_version_is_waited_for() {
 
 #[test]
 fn an_old_pin_and_an_old_task_are_named_until_they_have_ended() {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V8, None);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V8, None);
     let client = server.client();
     (0..5).for_each(|id| drop(client.put(&format!("/shop/_doc/{id}"), json!({"stock": 1})).ok()));
     let pit = client.send("POST", "/shop/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"].take();
@@ -127,9 +127,9 @@ fn an_old_pin_and_an_old_task_are_named_until_they_have_ended() {
 
 #[test]
 fn a_node_that_has_always_been_at_the_last_version_is_taken_over_at_once() {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V9, None);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V9, None);
     server.restart_as(this_build(), ClusterVersion::NEWEST);
-    server.restart_as(&release(LAST), ClusterVersion::V9);
+    server.restart_as(&release(STEPPING_STONE), ClusterVersion::V9);
     server.client().put("/shop/_doc/1", json!({"title": "oak table"})).ok();
     server.upgrade();
     assert_eq!(server.client().get("/shop/_count?q=title:oak").ok()["count"], 1);
@@ -139,9 +139,9 @@ fn a_node_that_has_always_been_at_the_last_version_is_taken_over_at_once() {
 #[test]
 fn a_new_node_takes_no_old_command_or_epoch_from_its_peers_and_a_new_gateway_reads_no_old_pin() {
     let cluster = Cluster::unstarted();
-    let last = |arguments: &[&str]| run(Command::new(release(LAST)), &cluster, arguments);
+    let last = |arguments: &[&str]| run(Command::new(release(STEPPING_STONE)), &cluster, arguments);
     let port = format!("--port={}", cluster.ports.first);
-    run(passing_for(&release(LAST), ClusterVersion::V8), &cluster, &["cluster", "up", &port]);
+    run(passing_for(&release(STEPPING_STONE), ClusterVersion::V8), &cluster, &["cluster", "up", &port]);
     let client = cluster.client(0);
     // Version 8 takes a copy where Painless has a view, so a replay by today's rules would store other tags.
     client.put("/shop/_doc/1", json!({"tags": ["oak", "sale"]})).ok();

@@ -15,7 +15,9 @@ mod rolling;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-const LAST: &str = "b6cd905b";
+/// Release 0.9, through which the data of versions 6 to 8 is brought over.
+const STEPPING_STONE: &str = "b6cd905b";
+const LAST: &str = "1578a5ae";
 
 /// The program of a release.
 fn release(commit: &str) -> PathBuf {

@@ -1,10 +1,10 @@
-//! The data of cluster versions 6 to 8 is whole in this build, after a step through the last release.
+//! The data of cluster versions 6 to 8 is whole in this build, after a step through release 0.9.
 
 use crate::harness::{
     Client, Cluster, Recording, Server, epochal, fixture, passing_for, search_write_and_upgrade, stdout, wait_until,
 };
-use crate::leftovers::{clear_leftovers, step_through_the_last_release};
-use crate::{LAST, release, run};
+use crate::leftovers::{clear_leftovers, step_through_release_0_9};
+use crate::{STEPPING_STONE, release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -13,8 +13,8 @@ use std::process::Command;
 
 /// This build's server on a copy of an older directory.
 fn taken_over(data: &Path) -> Server {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V9, Some(data));
-    step_through_the_last_release(&mut server);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V9, Some(data));
+    step_through_release_0_9(&mut server);
     server
 }
 
@@ -26,7 +26,9 @@ fn for_each(names: &[&str], check: impl Fn(&str) + Sync) {
 /// `6-from-5` is version 5's directory, as the release of version 6 left it on finishing an upgrade.
 #[test]
 fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
-    for_each(&["6", "6-from-5", "7", "8"], |name| search_write_and_upgrade(taken_over(&fixture(name))));
+    for_each(&["6", "6-from-5", "7", "8"], |name| {
+        search_write_and_upgrade(taken_over(&fixture(name)), ClusterVersion::V9)
+    });
 }
 
 #[test]
@@ -52,7 +54,7 @@ fn assert_template_has_kept_its_filter(client: &Client) {
 fn open_a_cluster(commit: &str) {
     let recording = Recording::of_cluster(commit).without_pins();
     let cluster: Cluster = recording.cluster();
-    let last = |arguments: &[&str]| run(Command::new(release(LAST)), &cluster, arguments);
+    let last = |arguments: &[&str]| run(Command::new(release(STEPPING_STONE)), &cluster, arguments);
     last(&["cluster", "up"]);
     last(&["nodes", "finish-upgrade"]);
     clear_leftovers(&cluster.client(0), cluster.dir.path());
@@ -62,7 +64,7 @@ fn open_a_cluster(commit: &str) {
     recording.assert_cluster_is_whole(&cluster);
 }
 
-/// The last release has a rule of its own for an index that is older than its version. Only the first node runs this build.
+/// Release 0.9 has a rule of its own for an index that is older than its version. Only the first node runs this build.
 fn assert_both_builds_serve_the_slices_of_one_export(cluster: &Cluster) {
     let mut ids = Vec::new();
     for slice in 0..4 {
@@ -143,7 +145,7 @@ fn fields_of_version_6_get_the_present_rules_and_its_documents_keep_theirs_until
 
 #[test]
 fn a_restore_that_version_7_left_unfinished_stays_so_after_the_upgrade() {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V7, None);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V7, None);
     let client = server.client();
     let indexes =
         [("closed", '$', Some(true)), ("rules_suspended", '=', Some(true)), ("open", '~', None), ("whole", '@', None)];
@@ -158,7 +160,7 @@ fn a_restore_that_version_7_left_unfinished_stays_so_after_the_upgrade() {
         assert_eq!(taken(json!({"colour": "red"})), [false, false, true, true]);
     };
     assert_refusals();
-    step_through_the_last_release(&mut server);
+    step_through_release_0_9(&mut server);
     client.put("/whole/_doc/1", json!({})).ok();
     assert_refusals();
     let fills = ["closed", "rules_suspended", "open"]
@@ -176,7 +178,7 @@ fn a_restore_that_version_7_left_unfinished_stays_so_after_the_upgrade() {
 
 #[test]
 fn fields_and_documents_of_version_8_keep_their_rules() {
-    let mut server = Server::start_program(&release(LAST), ClusterVersion::V8, None);
+    let mut server = Server::start_program(&release(STEPPING_STONE), ClusterVersion::V8, None);
     let client = server.client();
     let points = json!({"at": {"type": "geo_point", "ignore_malformed": true}});
     client.put("/points", json!({"mappings": {"properties": points}})).ok();
@@ -189,7 +191,7 @@ fn fields_and_documents_of_version_8_keep_their_rules() {
     for index in ["loose", "mapped"] {
         client.put(&format!("/{index}/_doc/1"), json!({"_doc_count": 5})).ok();
     }
-    step_through_the_last_release(&mut server);
+    step_through_release_0_9(&mut server);
     server.finish_upgrade();
 
     assert_points_do_not_wrap(&client);
@@ -241,7 +243,7 @@ fn a_continuous_backup_of_version_8_is_replayed_across_a_default_that_became_str
     let old = Cluster::unstarted();
     std::fs::create_dir(old.snapshots()).unwrap();
     let flags = [format!("--port={}", old.ports.first), format!("--snapshot-folder={}", old.snapshots().display())];
-    run(passing_for(&release(LAST), ClusterVersion::V8), &old, &["cluster", "up", &flags[0], &flags[1]]);
+    run(passing_for(&release(STEPPING_STONE), ClusterVersion::V8), &old, &["cluster", "up", &flags[0], &flags[1]]);
     let client = old.client(0);
     let write = |id: &str, n: Value| {
         let epoch = client.put(&format!("/shop/_doc/{id}"), json!({"n": n})).ok()["_epoch"].as_u64();

@@ -1,4 +1,4 @@
-//! A cluster of the last release, with real data, is upgraded node by node while it serves.
+//! A cluster of an earlier release, with real data, is upgraded node by node while it serves.
 //!
 //! `EPOCHAL_UPGRADE_DOCUMENTS` says how many documents it holds, and `tools/release/check-upgrade` sets that.
 
@@ -6,7 +6,7 @@ use crate::harness::{
     Brought, Client, Cluster, Recording, assert_all_can_be_removed, differences, epochal, wait_until,
 };
 use crate::packages::{Edited, Packages, answers, pin};
-use crate::{LAST, release, run};
+use crate::{LAST, STEPPING_STONE, release, run};
 use epochal_compat::ClusterVersion;
 use serde_json::Value;
 use std::process::Command;
@@ -29,9 +29,18 @@ struct Upgrade {
 
 #[test]
 fn a_cluster_of_the_last_release_is_upgraded_while_it_serves_and_is_whole_afterwards() {
-    let program = release(LAST);
+    upgrade_from(LAST);
+}
+
+#[test]
+fn so_is_one_of_the_release_before() {
+    upgrade_from(STEPPING_STONE);
+}
+
+fn upgrade_from(commit: &str) {
+    let program = release(commit);
     let old = || Command::new(&program);
-    let recording = Recording::of_cluster(LAST).beside("packages");
+    let recording = Recording::of_cluster(commit).beside("packages");
     let cluster = recording.cluster();
     run(old(), &cluster, &["cluster", "up"]);
     run(old(), &cluster, &["cluster", "add", "--nodes", "3"]);
