@@ -1,6 +1,7 @@
 //! Merging on a disk that is nearly full.
 
 use super::{OPTIONS, maintain, until};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId};
 use epochal_platform::sim::World;
 use epochal_store::{ByHand, ChangeWriter, Options, Store, Unreadable};
@@ -15,6 +16,32 @@ fn tight_disk_still_merges() {
 #[test]
 fn a_merge_makes_room_for_the_counts_of_dead_terms() {
     assert!(share_left_by_merges(u64::MAX, 1) <= 1.0);
+}
+
+#[test]
+fn large_tables_share_the_room_for_their_merges() {
+    let reserve = |version: ClusterVersion| {
+        World::run(1, async move |world| {
+            world.shrink_limits(8192);
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), Options { memtable_bytes: 1, ..OPTIONS }).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            for index in 0..8 {
+                let mut changes = ChangeWriter::default();
+                for seq in 0..2000 {
+                    changes.row(seq);
+                    changes.term(format!("word{seq}").as_bytes(), 1);
+                }
+                let epoch = store.applied().0.next();
+                let head = EpochHead { epoch, horizon: epoch, cluster_version: Since(version), ..EpochHead::default() };
+                store.apply(&head, &[(IndexId(index), changes.finish())]).unwrap();
+                assert!(jobs.flush().unwrap());
+            }
+            store.usage().merge_bytes
+        })
+    };
+    let [before, after] = [ClusterVersion::V9, ClusterVersion::NEWEST].map(reserve);
+    assert!(after < before / 2, "the reserve was {before} before the upgrade, and is {after}");
 }
 
 /// Kills most rows of a table, and leaves it little room. Each row has so many terms, with so many choices for each. It
