@@ -26,6 +26,7 @@ mod table;
 pub mod warnings;
 mod write;
 
+pub use epochal_dsl::numerals;
 pub use manage::backup::{
     LATE_INDEX_OPTIONS, LATE_INDEX_PREFIXES, RESERVED_ALIASES, SETTINGS_LEFT_BEHIND, definition as backup_definition,
     render_page as backup_page, templates as backup_templates,

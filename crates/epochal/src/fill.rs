@@ -105,7 +105,7 @@ impl Job {
             (own.token.to_string().into(), phase.name().into(), aliases.into());
         let path = format!("/{}?ignore_templates", segment(name));
         let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
-        match gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {
+        match gateways.insist("PUT", &path, Some(&new_key()?), epochal_api::numerals::write(&definition).as_bytes()) {
             Err(error) if error.downcast_ref().is_some_and(is_taken) => {
                 Err(error
                     .context(format!("somebody else may have just made an index called {name}, so it is left alone")))

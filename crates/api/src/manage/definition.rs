@@ -182,7 +182,8 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
         let mut body = Object::new("create index", body)?;
         let draft = Draft::take(&mut body)?;
         draft.check_as_new()?;
-        let Definition { aliases, .. } = draft.finish(COPIES, AnalysisRules::V8, &warnings)?;
+        let Definition { aliases, .. } =
+            draft.finish(COPIES, AnalysisRules::at(epochal_compat::ClusterVersion::NEWEST), &warnings)?;
         aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
         body.finish()
     };

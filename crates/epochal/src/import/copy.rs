@@ -147,7 +147,11 @@ fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Sur
         writeln!(stderr(), "Cannot take {obstacle}")?;
     }
     if let Some(file) = &options.save_definition {
-        let text = serde_json::to_string_pretty(&survey.definition())? + "\n";
+        let definition = survey.definition();
+        let exact = epochal_api::numerals::write(&definition);
+        // Indenting it would spoil the long numbers of a script.
+        let is_plain = exact == serde_json::to_string(&definition)?;
+        let text = if is_plain { serde_json::to_string_pretty(&definition)? } else { exact } + "\n";
         std::fs::write(file, text).with_context(|| format!("writing {}", file.display()))?;
     }
     ensure!(

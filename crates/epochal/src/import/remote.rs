@@ -82,7 +82,16 @@ impl Remote {
             bail!("{name} is several indexes; copy each by itself: {}", Vec::from_iter(indexes.into_keys()).join(", "));
         }
         let (name, definition) = indexes.pop_first().with_context(|| format!("{} has no index {name}", self.url))?;
-        Ok((name, epochal_json::wrapped_value(definition.get().as_bytes())?))
+        let mut tree = epochal_json::wrapped_value(definition.get().as_bytes())?;
+        // That tree rounds long numbers, which would change what a filter finds.
+        let parts: BTreeMap<String, epochal_json::Raw> = epochal_json::from_str(definition.get())?;
+        let aliases: BTreeMap<String, epochal_json::Raw> =
+            parts.get("aliases").map_or(Ok(BTreeMap::new()), |aliases| epochal_json::from_str(aliases.get()))?;
+        for (alias, options) in aliases {
+            let options = epochal_api::numerals::read(options.get());
+            tree["aliases"][&alias] = options.with_context(|| format!("the alias {alias} cannot be read"))?;
+        }
+        Ok((name, tree))
     }
 
     /// Lets searches see all the writes that have been acknowledged.

@@ -39,11 +39,6 @@ impl Dialect {
         !matches!(self, Dialect::Postgres | Dialect::Mysql | Dialect::MysqlBatch)
     }
 
-    /// Whether it may end a row with a carriage return that is part of the text.
-    pub fn has_bare_returns(self) -> bool {
-        matches!(self, Dialect::Mysql | Dialect::MysqlBatch)
-    }
-
     /// Whether a quote after a backslash leaves its cell open.
     pub fn escapes_quotes(self) -> bool {
         self.has_escapes() || matches!(self, Dialect::Backslash | Dialect::Php)
@@ -57,6 +52,11 @@ impl Dialect {
             Dialect::MysqlBatch => &[b"NULL"],
             _ => &[],
         }
+    }
+
+    /// Whether it writes its numbers with a decimal point, and never groups their digits.
+    pub fn is_of_a_database(self) -> bool {
+        !matches!(self, Dialect::Plain | Dialect::Backslash | Dialect::Php)
     }
 
     /// Whether its booleans are `t` and `f`.

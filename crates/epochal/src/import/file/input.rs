@@ -56,7 +56,7 @@ impl Input {
     }
 
     /// Files of both kinds of JSON are called `.json`, and anything may be called `.txt`, so the start counts too.
-    pub fn guess_format(&self, path: &Path) -> Result<Format> {
+    pub fn guess_format(&self, path: &Path, has_options_of_a_table: bool) -> Result<Format> {
         let name = path.to_string_lossy().to_lowercase();
         let ending = name.trim_end_matches(".gz").rsplit_once('.').unwrap_or_default().1;
         let is_packed = ["xlsx", "xls", "ods", "numbers", "parquet", "zip", "zst", "xz", "bz2"].contains(&ending);
@@ -66,6 +66,7 @@ impl Input {
         let (is_all, start) = (start.len() < BUFFER_BYTES, start.trim_ascii_start());
         Ok(match ending {
             "csv" | "tsv" => Format::Csv,
+            _ if has_options_of_a_table && !["json", "ndjson", "jsonl"].contains(&ending) => Format::Csv,
             _ if start.starts_with(b"[") => Format::Json,
             _ if are_objects_across_lines(start, is_all) => Format::Json,
             "json" | "ndjson" | "jsonl" => Format::Ndjson,

@@ -96,7 +96,7 @@ struct Plan {
 
 impl Plan {
     fn make(input: &Input, path: &Path, mapping: &Mapping, options: &FileOptions) -> Result<Plan> {
-        let format = options.format.map_or_else(|| input.guess_format(path), Ok)?;
+        let format = options.format.map_or_else(|| input.guess_format(path, options.are_for_a_table()), Ok)?;
         let progress = progress_bar("Checking", Some(input.bytes()?))?;
         let (layout, contents) = if format == Format::Csv {
             ensure!(options.documents_at.is_none(), "--documents-at is for JSON, but this file is read as a table");

@@ -74,6 +74,21 @@ pub struct FileOptions {
     pub null: Option<String>,
 }
 
+impl FileOptions {
+    /// Whether they have one that no file of JSON can use.
+    pub fn are_for_a_table(&self) -> bool {
+        self.header_line.is_some() || !self.column.is_empty() || self.delimiter.is_some()
+    }
+
+    /// No document may have a field called `_id`, so that is lost where another field is the id.
+    pub fn note_on_ids(&self, has_ids: bool, cure: &str) -> Option<String> {
+        let id = self.id_field.as_ref().filter(|id| has_ids && *id != "_id")?;
+        Some(format!(
+            "The file's own _id is not stored, since [{id}] is the id. To keep it, {cure}, or leave --id-field out."
+        ))
+    }
+}
+
 /// An option's value as it is typed in a shell.
 pub fn for_shell(value: &str) -> String {
     match value.chars().all(|it| it.is_alphanumeric() || "._-=".contains(it)) {

@@ -67,7 +67,8 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
         it.proof.any() && !it.others.any() && !(reading == DecimalMark::Comma as usize && may_be_lists)
     };
     let proves_order = |it: &Dates| it.proof.any() && !it.others.any();
-    let marks = [0, 1].map(|reading| profiles().any(|it| proves_mark(reading, &it.numbers[reading])));
+    let may_be_numbers = || contents.fields.iter().filter(|(name, _)| !is_stored_as_text(name, mapping, options));
+    let marks = [0, 1].map(|reading| may_be_numbers().any(|(_, it)| proves_mark(reading, &it.numbers[reading])));
     let orders = [0, 1].map(|reading| profiles().any(|it| proves_order(&it.dates[reading])));
     let has_dotted_dates = profiles().any(|it| it.dates.iter().any(|dates| 2 * dates.dotted > it.values));
 
@@ -96,6 +97,14 @@ pub fn choose(contents: &Contents, mapping: &Mapping, options: &FileOptions) -> 
         choices.insert(0, choice);
     }
     Ok(choices)
+}
+
+fn is_stored_as_text(name: &str, mapping: &Mapping, options: &FileOptions) -> bool {
+    let kind = match mapping.slot(name) {
+        Slot::Mapped(definition) => definition["type"].as_str().and_then(Type::like),
+        _ => options.types.iter().rfind(|it| it.0 == name).map(|it| it.1),
+    };
+    matches!(kind, Some(Type::Text | Type::Keyword))
 }
 
 struct Field<'a> {
@@ -132,8 +141,13 @@ impl<'a> Field<'a> {
         has_dotted_dates: bool,
         options: &'a FileOptions,
     ) -> Field<'a> {
-        let marks = options.decimal.map_or(marks, |mark| [mark == DecimalMark::Point, mark == DecimalMark::Comma]);
         let own_marks = profile.numbers.each_ref().map(|it| it.fitting.count);
+        // Whatever its texts look like, a database writes its own numbers in one way.
+        let is_a_databases = options.dialect.is_some_and(Dialect::is_of_a_database)
+            && own_marks[DecimalMark::Point as usize] >= own_marks[DecimalMark::Comma as usize]
+            && !profile.numbers[DecimalMark::Point as usize].grouped.any();
+        let given = options.decimal.or(is_a_databases.then_some(DecimalMark::Point));
+        let marks = given.map_or(marks, |mark| [mark == DecimalMark::Point, mark == DecimalMark::Comma]);
         let mark = options.decimal.or(likelier([DecimalMark::Point, DecimalMark::Comma], own_marks, marks));
         let mark = mark.unwrap_or(DecimalMark::Point);
         let own_orders = profile.dates.each_ref().map(|it| it.count);
@@ -458,8 +472,10 @@ impl<'a> Field<'a> {
         let has_no_other_reading = match self.mark {
             DecimalMark::Point => !is_guessed || !lists.are_possible(),
             DecimalMark::Comma => {
-                let with_points = &self.profile.numbers[DecimalMark::Point as usize].fitting;
-                !is_guessed && kind == Type::Long || fitting.count > with_points.count
+                // A whole number may be written with decimals that are all zero, as 5.000 is.
+                let with_points = &self.profile.numbers[DecimalMark::Point as usize];
+                !is_guessed && kind == Type::Long && with_points.fractions.any()
+                    || fitting.count > with_points.fitting.count
             }
         };
         self.options.decimal.is_some() || proof.any() || is_currency(unit) || has_no_other_reading

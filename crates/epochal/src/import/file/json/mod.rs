@@ -17,16 +17,20 @@ use anyhow::{Context, Result, bail};
 use epochal_json::Raw;
 use fields::Fields;
 use items::Items;
+use memchr::memmem;
 use serde::de::{MapAccess, Visitor};
-use std::io::BufRead;
+use std::io::{BufRead, BufReader};
 
 const MAX_DEPTH: usize = 128;
 
 pub fn records<'a>(text: impl BufRead + 'a, format: Format, options: &'a FileOptions) -> Result<Box<dyn Records + 'a>> {
-    let records: Box<dyn Records> = match options.documents_at.as_deref().filter(|path| *path != ".") {
-        // As jq spells it too.
-        Some(path) => Box::new(Items::new(text, path.strip_prefix('.').unwrap_or(path))?),
-        None if format == Format::Json => Box::new(Items::new(text, "")?),
+    let path = options.documents_at.as_deref().filter(|path| *path != ".");
+    // As jq spells it too.
+    let path = path.map(|path| path.strip_prefix('.').unwrap_or(path)).or((format == Format::Json).then_some(""));
+    let is_escaped = matches!(options.dialect, Some(Dialect::Postgres | Dialect::Mysql | Dialect::MysqlBatch));
+    let records: Box<dyn Records> = match path {
+        Some(path) if is_escaped => return Ok(Box::new(Items::new(BufReader::new(dump::Unescaped(text)), path)?)),
+        Some(path) => Box::new(Items::new(text, path)?),
         None => Box::new(Lines::new(text)),
     };
     Ok(match options.dialect {
@@ -47,9 +51,13 @@ pub fn profile(
 ) -> Result<Contents> {
     let (mut fields, mut text) = (Fields::new(mapping), Vec::new());
     let (mut envelope, mut dump) = (envelope::Signs::default(), dump::Signs::default());
-    let mut wrapper = None;
-    while let Some(Record { place, fault }) = records.next(&mut text)? {
+    let (mut wrapper, mut has_ids) = (None, false);
+    let id_key = memmem::Finder::new(r#""_id""#);
+    while let Some(Record { place, fault }) = records.next(&mut text).map_err(|it| with_cure(it, &text, options))? {
         envelope.add(&text);
+        if !has_ids && options.id_field.is_some() && id_key.find(&text).is_some() {
+            has_ids = Members::of(&text).is_some_and(|members| members.has("_id"));
+        }
         if fault.is_none() {
             fields.add(&text, &place)?;
         }
@@ -72,7 +80,16 @@ pub fn profile(
         );
     }
     let note = if options.documents_at.is_none() { envelope.ensure_none(options)? } else { None };
-    Ok(Contents { fields: fields.profiles, delimiter: None, spaces: Spaces::Keep, notes: Vec::from_iter(note) })
+    let notes = note.into_iter().chain(options.note_on_ids(has_ids, "rename that key")).collect();
+    Ok(Contents { fields: fields.profiles, delimiter: None, spaces: Spaces::Keep, notes })
+}
+
+/// Given what has been read of the item at which a file stopped making sense.
+fn with_cure(error: anyhow::Error, item: &[u8], options: &FileOptions) -> anyhow::Error {
+    if options.dialect.is_some() || memmem::find(item, br#"\\""#).is_none() {
+        return error;
+    }
+    error.context("give --dialect postgres or --dialect mysql if that database has escaped the JSON once more")
 }
 
 /// Gives records as plain JSON.

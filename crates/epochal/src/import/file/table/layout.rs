@@ -1,7 +1,7 @@
 //! Finds how a table is laid out, from its first rows: what separates its cells, and which row names its columns.
 
 use super::header::{self, count_titles};
-use super::row::{Fault, Quoting, Row, Spaces, Syntax};
+use super::row::{Fault, Quoting, Row, RowEnd, Spaces, Syntax};
 use super::rows::Rows;
 use crate::import::file::FileOptions;
 use crate::import::file::dialect::Dialect;
@@ -62,12 +62,41 @@ impl Head {
         let delimiter = options.delimiter.or(announced).or_else(|| Some(likeliest()?.1)).unwrap_or(usual);
         Ok(Head { bytes, delimiter, first_line })
     }
+
+    /// MySQL escapes only the first byte of what ends its rows. So a line feed or a carriage return may be part of a text.
+    fn row_end(&self, syntax: &Syntax) -> Result<RowEnd> {
+        let before_line_feeds = || memchr_iter(b'\n', &self.bytes).map(|at| self.bytes[..at].last());
+        let has_lone = before_line_feeds().any(|byte| !matches!(byte, Some(b'\r' | b'\\')));
+        let has_both = before_line_feeds().any(|byte| byte == Some(&b'\r'));
+        match (syntax.dialect, has_lone, has_both) {
+            (Dialect::Mysql, false, true) => Ok(RowEnd::Both),
+            (Dialect::Mysql, true, true) => {
+                let fits = |&row_end: &RowEnd| self.has_one_width(Syntax { row_end, ..syntax.clone() });
+                [RowEnd::LineFeed, RowEnd::Both].into_iter().find(fits).context(
+                    "only some of its line feeds follow a carriage return, and its rows differ in width whichever ends \
+                     them. Export it again with one kind of LINES TERMINATED BY",
+                )
+            }
+            (Dialect::Mysql | Dialect::MysqlBatch, true, _) => Ok(RowEnd::LineFeed),
+            _ => Ok(RowEnd::Either),
+        }
+    }
+
+    fn has_one_width(&self, syntax: Syntax) -> bool {
+        let (mut rows, mut row, mut widths) = (Rows::new(&self.bytes[..], syntax), Row::default(), Vec::new());
+        while rows.read(&mut row).is_ok_and(|has_row| has_row) {
+            widths.extend((row.line >= self.first_line && row.fault.is_none()).then(|| row.width()));
+        }
+        // The last may go on beyond the head.
+        widths.pop_if(|_| self.bytes.len() as u64 == HEAD_BYTES);
+        widths.windows(2).all(|pair| pair[0] == pair[1])
+    }
 }
 
 impl Layout {
     pub fn find(head: &Head, mapping: &Mapping, options: &FileOptions) -> Result<Layout> {
         let mut syntax = Syntax::new(head.delimiter, options);
-        syntax.keeps_returns = syntax.dialect.has_bare_returns() && has_lone_line_feed(&head.bytes);
+        syntax.row_end = head.row_end(&syntax)?;
         let rows = first_rows(&head.bytes, &syntax, head.first_line);
         let has_quoted_cells = rows.iter().any(Row::has_quoted_cell);
         let titles = if options.header_line.is_some() { 0 } else { count_titles(&rows) };
@@ -113,11 +142,6 @@ fn names(header: &Row, width: usize, options: &FileOptions) -> Result<Vec<Option
         names[number.get() - 1] = Some(name.clone()).filter(|name| !name.is_empty());
     }
     Ok(names)
-}
-
-/// Whether a row of a dump ends in a line feed without a carriage return.
-fn has_lone_line_feed(head: &[u8]) -> bool {
-    memchr_iter(b'\n', head).any(|at| !matches!(head[..at].last(), Some(b'\r' | b'\\')))
 }
 
 /// A first line such as `sep=;` is meant for Excel.

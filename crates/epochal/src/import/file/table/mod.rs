@@ -221,7 +221,9 @@ fn profile(text: impl Read, layout: &Layout, signs: &mut Signs, options: &FileOp
         let names = Vec::from_iter(fields.iter().map(|(name, _)| name));
         bail!("--id-field names [{id}], but the columns in line {} are {names:?}", layout.header.line);
     }
-    Ok(Contents { fields, delimiter: Some(layout.syntax.delimiter), spaces: layout.spaces, notes: Vec::new() })
+    let has_ids = fields.iter().any(|(name, profile)| name == "_id" && profile.values > 0);
+    let notes = Vec::from_iter(options.note_on_ids(has_ids, "give it another name by --column"));
+    Ok(Contents { fields, delimiter: Some(layout.syntax.delimiter), spaces: layout.spaces, notes })
 }
 
 /// A column needs a name of its own only if it has values.

@@ -1,6 +1,6 @@
 //! Cuts one row into cells, and undoes the quotes and the escapes of its dialect.
 //!
-//! A plain cell is given without the spaces around it, which the row keeps aside for the columns that are stored as text.
+//! A cell outside quotes is given without the spaces around it, which the row keeps aside for the columns that are stored as text.
 
 use crate::import::file::FileOptions;
 use crate::import::file::dialect::{Dialect, begins_with_drive, unescape};
@@ -36,8 +36,18 @@ pub struct Syntax {
     pub dialect: Dialect,
     /// What stands for no value, besides the dialect's own marks.
     pub null: Option<String>,
-    /// Rows end in a line feed alone, so a carriage return before it is part of the text.
-    pub keeps_returns: bool,
+    pub row_end: RowEnd,
+}
+
+/// What ends a row where the dialect has escapes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RowEnd {
+    /// A line feed, with any carriage return before it.
+    Either,
+    /// A line feed alone, so a carriage return before it is part of the text.
+    LineFeed,
+    /// Only both together, so a line feed alone is part of the text.
+    Both,
 }
 
 #[derive(Clone, Default)]
@@ -56,7 +66,7 @@ pub struct Row {
     pub blanks: Vec<usize>,
     /// The places of the cells in quotes.
     pub quoted: Vec<usize>,
-    /// The cells that have spaces around them, by their places and as they are spelled.
+    /// The cells that have spaces around them, by their places and with those spaces.
     padded: Vec<(usize, Vec<u8>)>,
     text: Vec<u8>,
     ends: Vec<usize>,
@@ -92,7 +102,7 @@ struct Cursor<'a> {
 impl Syntax {
     pub fn new(delimiter: u8, options: &FileOptions) -> Syntax {
         let dialect = options.dialect.unwrap_or(Dialect::Plain);
-        Syntax { delimiter, quoting: options.quoting, dialect, null: options.null.clone(), keeps_returns: false }
+        Syntax { delimiter, quoting: options.quoting, dialect, null: options.null.clone(), row_end: RowEnd::Either }
     }
 
     pub fn has_quotes(&self) -> bool {
@@ -204,10 +214,15 @@ impl Row {
             false => cursor.read_bare(&mut self.text)?,
         };
         let whole = &cursor.bytes[begins_at..cursor.at];
+        let padded = match dialect {
+            _ if is_quoted => None,
+            Dialect::Plain => (whole.len() > bare.len()).then(|| whole.into()),
+            _ => self.take_padding(start),
+        };
         if self.text.len() == start && !whole.is_empty() {
             self.blanks.push(place);
-        } else if !is_quoted && whole.len() > bare.len() {
-            self.padded.push((place, whole.into()));
+        } else {
+            self.padded.extend(padded.map(|cell| (place, cell)));
         }
         if is_quoted {
             self.quoted.push(place);
@@ -231,6 +246,15 @@ impl Row {
             self.escaped.get_or_insert(place);
         }
         Ok(())
+    }
+
+    /// Drops the spaces around the last cell, whose escapes have been undone. If it had any, gives it with them.
+    fn take_padding(&mut self, start: usize) -> Option<Vec<u8>> {
+        let cell = &self.text[start..];
+        let padded = (cell.starts_with(b" ") || cell.ends_with(b" ")).then(|| cell.to_vec())?;
+        while self.text.len() > start && self.text.pop_if(|byte| *byte == b' ').is_some() {}
+        self.text.drain(start..start + self.text[start..].iter().take_while(|&&byte| byte == b' ').count());
+        Some(padded)
     }
 }
 
@@ -307,14 +331,19 @@ impl<'a> Cursor<'a> {
         loop {
             let rest = self.rest();
             let mut end = self.or_end(memchr3(self.syntax.delimiter, b'\n', b'\\', rest))?;
-            let ends_in_both = rest.get(end) == Some(&b'\n') && rest[..end].ends_with(b"\r");
-            end -= usize::from(ends_in_both && !self.syntax.keeps_returns);
+            let is_line_feed = rest.get(end) == Some(&b'\n');
+            let ends_in_both = is_line_feed && rest[..end].ends_with(b"\r");
+            let ends_the_file = self.is_all && end + 1 == rest.len();
+            let is_text = is_line_feed && !ends_in_both && !ends_the_file && self.syntax.row_end == RowEnd::Both;
+            end += usize::from(is_text);
+            end -= usize::from(ends_in_both && self.syntax.row_end != RowEnd::LineFeed);
             text.extend(&rest[..end]);
             self.at += end;
-            if rest.get(end) != Some(&b'\\') {
-                return Ok(&self.bytes[start..self.at]);
+            match rest.get(end) {
+                _ if is_text => {}
+                Some(b'\\') => self.read_escape(text),
+                _ => return Ok(&self.bytes[start..self.at]),
             }
-            self.read_escape(text);
         }
     }
 

@@ -137,21 +137,24 @@ fn may_be_several_rows(text: &[u8], syntax: &Syntax) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::super::row::Quoting;
+    use super::super::row::{Quoting, RowEnd};
     use super::*;
     use crate::import::file::dialect::Dialect;
     use proptest::prelude::*;
 
     /// Each row's line and cells.
     fn read(text: &str, delimiter: u8, quoting: Option<Quoting>) -> Result<Vec<String>> {
-        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None, keeps_returns: false })
+        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None, row_end: RowEnd::Either })
     }
 
     fn read_as(text: &str, syntax: Syntax) -> Result<Vec<String>> {
+        let keeps_spaces = syntax.dialect != Dialect::Plain;
         let mut rows = Rows::new(text.as_bytes(), syntax);
         let (mut row, mut shown) = (Row::default(), Vec::new());
         while rows.read(&mut row)? {
-            let cells = Vec::from_iter((0..row.width()).map(|place| String::from_utf8_lossy(row.cell(place))));
+            let cells = Vec::from_iter((0..row.width()).map(|place| {
+                String::from_utf8_lossy(row.padded(place).filter(|_| keeps_spaces).unwrap_or(row.cell(place)))
+            }));
             shown.push(format!("{} {}", row.line, row.fault.map_or(cells.join("|"), |_| "bad".into())));
         }
         Ok(shown)
@@ -194,6 +197,7 @@ mod tests {
             line_end in "\n|\r\n",
             room in 2..40_usize,
         ) {
+            prop_assume!(cells.iter().all(|cell| cell.contains(|it| it != ' ')));
             let spell = |cell: &String| match (dialect, cell.replace('\\', r"\\")) {
                 (Dialect::Mysql, cell) => cell.replace(',', r"\,").replace('\n', "\\\n"),
                 (_, cell) => format!("\"{}\"", cell.replace('"', "\\\"")),
@@ -202,7 +206,7 @@ mod tests {
             let text = [&"a".repeat(READ_BYTES - room), &row, "z"].join(&line_end);
             let last_line = 3 + cells.concat().matches('\n').count();
             let expected = [format!("2 {}", cells.join("|")), format!("{last_line} z")];
-            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None, keeps_returns: false }).unwrap();
+            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None, row_end: RowEnd::Either }).unwrap();
             prop_assert_eq!(&rows[1..], expected);
         }
 

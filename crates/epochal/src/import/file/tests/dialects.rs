@@ -248,3 +248,63 @@ fn documents_with_lists_of_their_own_need_no_option() {
     // A first line that is cut short does not take the others with it.
     assert_eq!(read(format!("{{\"sku\":\n{product}\n{product}\n"), "").unwrap().1.len(), 3);
 }
+
+#[test]
+fn an_escaped_array_is_cut_only_between_its_items() {
+    for marks in 0..4 {
+        let titles = Vec::from_iter((0..4).map(|it| if it < marks { "27\" \\ screen\n" } else { "Lamp" }));
+        for separator in [", \n ", ", "] {
+            let items = Vec::from_iter(titles.iter().map(|title| json!({"title": title}).to_string()));
+            let export = format!("[{}]", items.join(separator)).replace('\\', r"\\").replace('\n', r"\n") + "\n";
+            let documents = read(&export, "--dialect postgres").unwrap().1;
+            assert_eq!(documents, items);
+            assert!(marks == 0 || format!("{:#}", read(&export, "").unwrap_err()).contains("--dialect postgres"));
+        }
+    }
+}
+
+#[test]
+fn every_dialect_keeps_or_trims_spaces_as_it_is_told() {
+    for dialect in ["postgres", "postgres-csv", "mysql", "mysql-csv", "mysql-batch", "backslash", "php", "mongodb"] {
+        for (spaces, sku) in [("", " A-1  "), ("--spaces keep", " A-1  "), ("--spaces trim", "A-1")] {
+            let read = read("sku\tnote\tstock\n A-1  \t  \t5\n", &format!("--dialect {dialect} {spaces}"));
+            assert_eq!(read.unwrap().1, [format!(r#"{{"sku":"{sku}","stock":5}}"#)], "{dialect} {spaces}");
+        }
+    }
+}
+
+#[test]
+fn a_line_feed_in_any_column_stays_in_rows_that_end_in_both() {
+    let options = "--dialect mysql --header-line 0 --column 1=a --column 2=b --column 3=c";
+    for (row, column) in (0..3).flat_map(|row| (0..3).map(move |column| (row, column))) {
+        let mut cells = [["oak", "elm", "ash"]; 3];
+        cells[row][column] = "two\nlines";
+        let export = String::from_iter(cells.map(|row| row.join("\t") + "\r\n"));
+        let documents = cells.map(|[a, b, c]| json!({"a": a, "b": b, "c": c}).to_string());
+        assert_eq!(read(export, options).unwrap().1, documents);
+    }
+    let refusal = read("a\tb\tc\r\nd\ne\tf\r\n", options).unwrap_err();
+    assert!(refusal.to_string().contains("LINES TERMINATED BY"), "{refusal}");
+}
+
+#[test]
+fn no_other_column_makes_thousands_of_zero_decimals() {
+    let export = "sku\tbottle\tstock\nA1\t0,75\t5.000\nA2\t1,5\t140.000\n";
+    for bottle in ["keyword", "float"] {
+        let mappings = json!({"properties": {"bottle": {"type": bottle}, "stock": {"type": "integer"}}});
+        for options in ["--dialect postgres", ""] {
+            match read_into(mappings.clone(), export, options) {
+                Ok((_, documents)) => assert_eq!(documents[0].parse::<Value>().unwrap()["stock"].as_f64(), Some(5.0)),
+                Err(refusal) => assert!(options.is_empty() && refusal.to_string().contains("--decimal"), "{refusal}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn an_id_that_is_left_out_is_named() {
+    for text in ["_id,sku,stock\nx1,A1,5\n", "{\"sku\":\"A1\"}\n{\"_id\":\"x1\",\"sku\":\"A2\"}\n"] {
+        let notes = |options| plan_and_read(Value::Null, text, options).unwrap().0.notes.concat();
+        assert!(notes("--id-field sku").contains("_id is not stored") && !notes("").contains("_id"));
+    }
+}
