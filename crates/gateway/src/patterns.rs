@@ -17,7 +17,9 @@ use tokio::time::{Instant, timeout_at};
 impl Gateway {
     /// The rules for analyzers that are defined now.
     pub async fn analysis_rules(&self, timeout: Duration) -> Result<AnalysisRules, Error> {
-        Ok(if self.is_at(ClusterVersion::V10, timeout).await? { AnalysisRules::V10 } else { AnalysisRules::V8 })
+        // That brings the roster up to date, unless it is at the newest version already.
+        self.is_at(ClusterVersion::NEWEST, timeout).await?;
+        Ok(self.known_analysis_rules())
     }
 
     /// The same without a majority, so they may lag just after an upgrade.

@@ -11,7 +11,7 @@ pub struct Analyzers {
     pub by_name: BTreeMap<String, Namesakes>,
     /// The JSON that defined them, to be shown to clients. Empty if there was none.
     pub definition: String,
-    /// Whether the index was made under [`AnalysisRules::V10`], which bear on it even if it defines no analyzer.
+    /// Whether the index was made under [`AnalysisRules::V10`] or later ones, which bear on it even if it defines no analyzer.
     pub are_of_version_10: Since<10, bool>,
 }
 
@@ -96,12 +96,21 @@ pub enum AnalysisRules {
     /// A synonym may end in a stop word, and synonyms keep the order of their rule. A `search_as_you_type` has Lucene's
     /// very shingles, and a field of their [prefixes](crate::Variety::Prefixes).
     V10,
+    /// Each line of a string is a rule of synonyms, and a word that is its own synonym is given twice. The filter `limit` leaves
+    /// no gap. A `search_as_you_type` has all of Lucene's shingles, whatever its filters.
+    V11,
 }
 
 impl AnalysisRules {
     /// Those of an index that is made at some cluster version.
     pub fn at(version: ClusterVersion) -> AnalysisRules {
-        if version >= ClusterVersion::V10 { AnalysisRules::V10 } else { AnalysisRules::V8 }
+        if version >= ClusterVersion::V11 {
+            AnalysisRules::V11
+        } else if version >= ClusterVersion::V10 {
+            AnalysisRules::V10
+        } else {
+            AnalysisRules::V8
+        }
     }
 }
 
@@ -269,6 +278,8 @@ pub enum WordFilter {
     Limit(usize),
     /// Like `Synonyms`, but the replacements are in the order of their tokens. From cluster version 10.
     OrderedSynonyms(BTreeMap<Vec<String>, Vec<Vec<String>>>),
+    /// As [`WordFilter::Limit`], but it reads the rest of the text too, so its last word is not where a keystroke ends.
+    LimitReadingAll(usize),
 }
 
 impl WordFilter {

@@ -287,10 +287,12 @@ impl Schema {
         *innermost.unwrap_or(&self.unknown_fields)
     }
 
-    /// The paths in a document from which a field gets its values: its own, and those that are copied to it.
+    /// Patterns of `_source` that keep all from which a field gets its values: its own path, and those that are copied to it.
+    ///
+    /// An object's key may end in dots that are no part of its name, so a star follows each dot. They may thus keep more.
     pub fn paths_into(&self, field: &Field) -> Vec<String> {
         let copied = self.fields.iter().filter(|other| other.copy_targets().any(|target| target == field.path));
-        [field].into_iter().chain(copied).map(|field| field.path.clone()).collect()
+        [field].into_iter().chain(copied).map(|field| field.path.replace('.', ".*")).collect()
     }
 
     /// In how many of some fields one value can be, through multi-fields and copies. `is_meant` has an entry for each

@@ -96,7 +96,8 @@ impl Schema {
         });
         let similarity = self.similarity_named(named.unwrap_or("default")).unwrap_or_default();
         let ignores_repeats = Since(field.has(&FieldOption::NoFrequencies));
-        Similarity { has_norms: !field.has(&FieldOption::NoNorms), ignores_repeats, ..similarity }
+        let has_norms = !field.has(&FieldOption::NoNorms) && !field.is_of_word_prefixes();
+        Similarity { has_norms, ignores_repeats, ..similarity }
     }
 
     /// Refuses new settings that take away one which a field names.

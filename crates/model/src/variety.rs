@@ -82,6 +82,11 @@ impl Field {
         matches!(self.variety(), Some(Variety::WordPrefixes(..)))
     }
 
+    /// Whether it holds prefixes of either kind, whose positions no row has.
+    pub fn lacks_positions(&self) -> bool {
+        self.is_of_prefixes() || self.is_of_word_prefixes()
+    }
+
     /// The name of the text whose [`Variety::WordPrefixes`] it holds.
     pub fn text_of_word_prefixes(&self) -> Option<&str> {
         self.name.strip_suffix("._index_prefix").filter(|_| self.is_of_word_prefixes())

@@ -61,10 +61,13 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let nulls = analysis.iter().filter(|(_, value)| value.is_null()).map(|(name, _)| name.as_str());
     let others = change.settings.iter().filter(|(_, value)| value.is_none()).map(|(name, _)| name.as_str());
     let resets = BTreeSet::from_iter(nulls.chain(others));
+    let newest_rules = request.gateway.known_analysis_rules();
     let with_resets = |schema: &Schema, resets: &BTreeSet<&str>| {
         // Stored documents were indexed by the rules that the index has.
         let rules = match schema.analyzers.rules() {
             Some(AnalysisRules::V7) if schema.is_blank() => AnalysisRules::V8,
+            // Later rules differ from these only in the analyzers that an index defines.
+            Some(AnalysisRules::V10) if schema.analyzers.by_name.is_empty() => newest_rules.max(AnalysisRules::V10),
             own => own.unwrap_or(AnalysisRules::V8),
         };
         let analyzers = analyzers_with(&schema.analyzers, resets, &analysis, preserves_existing, rules);

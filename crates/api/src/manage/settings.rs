@@ -238,6 +238,7 @@ pub fn saved_rules(rules: AnalysisRules) -> Option<Json> {
         AnalysisRules::V7 => None,
         AnalysisRules::V8 => Some("8".into()),
         AnalysisRules::V10 => Some("10".into()),
+        AnalysisRules::V11 => Some("11".into()),
     }
 }
 
@@ -247,6 +248,7 @@ pub fn restored_rules(saved: Option<Json>, newest: AnalysisRules) -> Result<Anal
         None => Ok(AnalysisRules::V7),
         Some(8) if newest >= AnalysisRules::V8 => Ok(AnalysisRules::V8),
         Some(10) if newest >= AnalysisRules::V10 => Ok(AnalysisRules::V10),
+        Some(11) if newest >= AnalysisRules::V11 => Ok(AnalysisRules::V11),
         Some(version) => Err(Failure::illegal(format!(
             "the index's analyzers need cluster version {version}: finish the cluster's upgrade first"
         ))),

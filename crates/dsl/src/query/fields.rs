@@ -1,6 +1,6 @@
 //! Looking for one text in several fields: `multi_match`, and what query strings are made of.
 
-use super::leaves::{Searched, is_searchable};
+use super::leaves::Searched;
 use super::phrases::no_phrase_in;
 use super::wanted::{Manner, Wanted};
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction};
@@ -86,7 +86,7 @@ impl Compiler<'_> {
             return Ok(vec![pattern.into()]);
         }
         let pattern = Pattern::new(pattern);
-        let fitting = self.schema.iter().filter(|(_, field)| is_searchable(field) && pattern.fits(&field.name));
+        let fitting = self.schema.iter().filter(|(_, field)| self.is_searchable(field) && pattern.fits(&field.name));
         Ok(fitting.map(|(_, field)| field.name.clone()).collect())
     }
 

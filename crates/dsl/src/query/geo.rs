@@ -1,7 +1,6 @@
 //! The queries on points, and the order by distance.
 
 use super::Compiler;
-use super::leaves::is_searchable;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Area, DistanceMode, DistanceSort, FieldId, FieldKind, GeoPoint, Query, Schema};
@@ -124,7 +123,9 @@ fn take_field(schema: &Schema, options: &mut Object) -> Result<(Option<FieldId>,
     options.choice("validation_method", &[("strict", ())])?;
     let (name, value) = std::mem::replace(options, Object::empty("geo")).only()?;
     match schema.find(&name) {
-        Some((id, field)) if field.kind == FieldKind::GeoPoint && is_searchable(field) => Ok((Some(id), value)),
+        Some((id, field)) if field.kind == FieldKind::GeoPoint && (field.indexed || field.doc_values) => {
+            Ok((Some(id), value))
+        }
         None if may_be_unmapped => Ok((None, value)),
         _ => Err(Failure::against_mapping(format!("[{name}] is not a geo_point field that can be searched"))),
     }

@@ -309,7 +309,7 @@ impl Compiler<'_> {
                 Err(Failure::misfit(since("its type is not one for searching by value")))
             }
             None => Ok(flat::Key::find(self.schema, name).map_or(Searched::Unmapped, Searched::Flat)),
-            Some((_, field)) if !is_searchable(field) => {
+            Some((_, field)) if !self.is_searchable(field) => {
                 Err(Failure::misfit(since("it is not indexed, and has no doc_values")))
             }
             Some((id, field)) => Ok(match field.kind {
@@ -338,11 +338,14 @@ fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) ->
     }
 }
 
-pub fn is_searchable(field: &Field) -> bool {
-    let is_opaque = |it: Variety| {
-        it.is_structured() || matches!(it, Variety::Binary | Variety::IpOrder | Variety::WordPrefixes(..))
-    };
-    (field.indexed || field.doc_values) && !field.variety().is_some_and(is_opaque)
+impl Compiler<'_> {
+    pub(super) fn is_searchable(&self, field: &Field) -> bool {
+        let is_opaque = |it: Variety| match it {
+            Variety::WordPrefixes(..) => self.meter.cluster_version < epochal_compat::ClusterVersion::V11,
+            _ => it.is_structured() || matches!(it, Variety::Binary | Variety::IpOrder),
+        };
+        (field.indexed || field.doc_values) && !field.variety().is_some_and(is_opaque)
+    }
 }
 
 fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {

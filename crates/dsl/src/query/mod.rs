@@ -324,14 +324,21 @@ impl<'a> Compiler<'a> {
         if self.scoring { Query::Constant(Box::new(query)) } else { query }
     }
 
-    /// Compiles what OpenSearch would not look for. That has limits of its own, so that it has no query refused, and is left out beyond them.
-    fn added(&mut self, compile: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Option<Query>> {
+    /// Compiles what OpenSearch would not look for. That has limits of its own, so that it uses up none of the client's.
+    fn apart(&mut self, compile: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Query> {
         let asked = (self.clauses, self.expansions);
         (self.clauses, self.expansions) = self.added;
         let query = compile(self);
-        self.added = (self.clauses, self.expansions);
+        if query.is_ok() || self.meter.cluster_version < epochal_compat::ClusterVersion::V11 {
+            self.added = (self.clauses, self.expansions);
+        }
         (self.clauses, self.expansions) = asked;
-        match query {
+        query
+    }
+
+    /// The same, for what another query can stand in for. `None` beyond those limits.
+    fn added(&mut self, compile: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Option<Query>> {
+        match self.apart(compile) {
             Err(failure) if failure.name == "too_many_clauses" => Ok(None),
             query => query.map(Some),
         }

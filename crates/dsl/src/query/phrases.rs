@@ -127,8 +127,8 @@ impl Compiler<'_> {
     }
 
     /// With synonyms of several words, the shingles of each reading are a phrase of their own. If the readings are many,
-    /// the field of the single words stands in, where one phrase holds them all. Neither is added where it could find
-    /// nothing more, since it would only make the scores differ from OpenSearch's.
+    /// the field of the single words stands in, where one phrase holds them all. If even that is too large, the search is
+    /// refused. Neither is added where it could find nothing more, since it would only make the scores differ from OpenSearch's.
     pub(super) fn or_in_any_reading(
         &mut self,
         query: Query,
@@ -145,13 +145,18 @@ impl Compiler<'_> {
         if finds_all && self.meter.cluster_version >= ClusterVersion::V10 {
             return Ok(query);
         }
-        let other = match self.analyze(|cost| analyzer.shingles_of_each_way(text, MAX_WORDS, cost))? {
+        let in_words =
+            |it: &mut Self| it.in_text(it.schema.shingle_fields(it.schema.field(field))[0], text.into(), wanted);
+        let is_never_cut_short = self.meter.cluster_version >= ClusterVersion::V11;
+        let mut other = match self.analyze(|cost| analyzer.shingles_of_each_way(text, MAX_WORDS, cost))? {
             Some(stretches) if stretches.is_empty() => return Ok(query),
             Some(stretches) => self.added(|it| it.of_stretches(field, analyzer, text, Some(stretches), wanted))?,
-            None => {
-                self.added(|it| it.in_text(it.schema.shingle_fields(it.schema.field(field))[0], text.into(), wanted))?
-            }
+            None if is_never_cut_short => None,
+            None => self.added(in_words)?,
         };
+        if other.is_none() && is_never_cut_short {
+            other = Some(self.apart(in_words)?);
+        }
         Ok(match other.filter(|other| *other != query) {
             Some(other) => Query::Best(vec![query, other], 0.0),
             None => query,

@@ -33,7 +33,7 @@ impl Compiler<'_> {
         options.ignore(&["max_determinized_states"]);
         allow_constant_rewrite(options)?;
 
-        let tokens = tokens::cut(&settings.text)?;
+        let tokens = tokens::cut(&settings.text, self.meter.cluster_version)?;
         let depth = self.depth;
         let mut parser = Parser { compiler: self, settings: &settings, tokens: &tokens, slop, allows_leading_wildcard };
         let place = Place { fields, takes_comparisons, is_everywhere: names.is_empty() || names == ["*"] };

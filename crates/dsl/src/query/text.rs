@@ -165,10 +165,13 @@ impl<'a> Compiler<'a> {
 
     /// Whether the last word of a text is a prefix. One with a space or a stop after it is finished.
     fn is_unfinished(&self, analyzer: Analyzer, text: &str, stretches: &[Stretch], wanted: &Wanted) -> Result<bool> {
+        let ends_in_a_word = |cost: &CostMeter| {
+            Some(end_of_words(analyzer, text, cost) == text.len() || analyzer.stops_reading(text, cost))
+        };
         Ok(wanted.is_prefix
             || wanted.manner == Manner::AsTyped
                 && !stretches.last().is_some_and(is_gap)
-                && self.analyze(|cost| Some(end_of_words(analyzer, text, cost)))? == Some(text.len()))
+                && self.analyze(ends_in_a_word)? == Some(true))
     }
 
     /// In a field that is no text, each word that an analyzer makes is looked for as a whole value.

@@ -1,6 +1,7 @@
 //! Cuts a `query_string` into the tokens of Lucene's syntax.
 
 use crate::failure::{Failure, Result};
+use epochal_compat::ClusterVersion;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Token {
@@ -27,7 +28,8 @@ pub fn malformed(why: &str) -> Failure {
     Failure::against_mapping(format!("Failed to parse the [query_string]: {why}"))
 }
 
-pub fn cut(mut text: &[char]) -> Result<Vec<Token>> {
+pub fn cut(mut text: &[char], version: ClusterVersion) -> Result<Vec<Token>> {
+    let ends_a_distance = |letter| ends_a_word(letter) || version >= ClusterVersion::V11 && "*?".contains(letter);
     let mut tokens = Vec::new();
     while let Some((&first, rest)) = text.split_first() {
         let whole = std::mem::replace(&mut text, rest);
@@ -39,7 +41,7 @@ pub fn cut(mut text: &[char]) -> Result<Vec<Token>> {
             '(' => Token::Open,
             ')' => Token::Close,
             ':' => Token::Colon,
-            '~' => Token::Distance(take_until(&mut text, ends_a_word)?),
+            '~' => Token::Distance(take_until(&mut text, ends_a_distance)?),
             '^' => Token::Boost(take_until(&mut text, |letter| !letter.is_ascii_digit() && letter != '.')?),
             '"' => Token::Quoted(quoted(&mut text)?),
             '[' | '{' => range(&mut text, first == '[')?,

@@ -56,7 +56,7 @@ fn the_shingles_of_a_search_box_follow_each_synonym() {
 }
 
 #[test]
-fn a_search_box_takes_a_text_of_many_synonyms_and_finds_any_one_of_them() {
+fn an_older_search_box_takes_a_text_of_very_many_synonyms_and_a_new_one_refuses_it() {
     let groups = ["a", "b", "c"].map(|group| Vec::from_iter((0..20).map(|n| format!("{group}{n}"))).join(", "));
     let analysis = json!({
         "filter": {"same": {"type": "synonym", "synonyms": groups}},
@@ -64,8 +64,12 @@ fn a_search_box_takes_a_text_of_many_synonyms_and_finds_any_one_of_them() {
     });
     let fields = json!({"title": {"type": "search_as_you_type", "analyzer": "same", "search_analyzer": "standard"}});
     let settings = json!({"analysis": analysis, "mapping.document_cost.limit": 320_000_000});
-    let (server, definition) = (Server::start(), json!({"settings": settings, "mappings": {"properties": fields}}));
-    load(&server.client(), definition, [json!({"title": "a9 b9 c9 ".repeat(1000)})]);
+    let definition = json!({"settings": settings, "mappings": {"properties": fields}});
+    let (mut server, document) = (Server::start_at(ClusterVersion::V10), json!({"title": "a9 b9 c9 ".repeat(1000)}));
+    load(&server.client(), definition.clone(), [document.clone()]);
+    server.upgrade();
+    server.client().put("/new", definition).ok();
+    server.client().put("/new/_doc/0?timeout=60s", document).expect(400);
     for text in ["a9 b9 c9", "a19 b9 c9", "a9 b19 c9", "a9 b9 c19"] {
         assert_eq!(found(&server.client(), json!({"match": {"title._3gram": text}})), "0", "{text}");
     }

@@ -37,6 +37,7 @@ mod prefixes;
 mod readings;
 mod retries;
 mod routing;
+mod rules_of_version_11;
 mod scoring;
 mod scripts;
 mod scrolls;

@@ -9,6 +9,7 @@ use super::compile::{field, similarity};
 use super::phrase::is_of_spans;
 use super::{Groups, Searcher};
 use crate::score::FieldStatistics;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, BoostMode, Error, FieldId, Fuzzy, LoosePhrase, Query, Weight};
 use futures::future::{BoxFuture, FutureExt, try_join};
 use std::collections::BTreeMap;
@@ -94,6 +95,11 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(statistics)
     }
 
+    /// Whether a `min_score` wants its words in every kind of clause, also where the hit's score does not depend on them.
+    fn pools_for_min_scores(&self) -> bool {
+        self.groups.cluster_version() >= ClusterVersion::V11
+    }
+
     /// `None` if the query is ruled out in this index, as Lucene's rewriting would find.
     fn wanted_by<'a>(&'a self, query: &'a Query, is_scored: bool) -> BoxFuture<'a, Result<Option<Vec<Wanted>>, Error>> {
         let of_words = move |id: FieldId, words: Vec<&String>, counts_anyway| {
@@ -133,11 +139,12 @@ impl<G: Groups> Searcher<'_, G> {
                     let held = held.map(|((id, word, _), holders, _)| wanted(*id, vec![(word.clone(), Some(holders))]));
                     Ok(Some(words.iter().map(|(id, ..)| wanted(*id, Vec::new())).chain(held).collect()))
                 }
-                Query::Bool(Bool { must, filter, should, minimum_should_match, .. }) => {
+                Query::Bool(Bool { must, filter, should, must_not, minimum_should_match }) => {
                     let parts = [
                         (must, must.len(), is_scored),
                         (filter, filter.len(), false),
                         (should, *minimum_should_match, is_scored),
+                        (if self.pools_for_min_scores() { must_not } else { &Vec::new() }, 0, false),
                     ];
                     let mut all = Vec::new();
                     for (clauses, needed, is_scored) in parts {
@@ -152,18 +159,22 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Constant(inner) => self.wanted_by(inner, false).await,
                 Query::Boost(inner, factor) => self.wanted_by(inner, is_scored && *factor != 0.0).await,
                 Query::Delegated(both) => self.wanted_by(&both.run, is_scored).await,
-                Query::Nested(nested) if is_scored && nested.score_mode.is_some() => {
-                    Ok(Some(self.wanted_by(&nested.query, true).await?.unwrap_or_default()))
+                Query::Nested(nested) => {
+                    let is_scored = is_scored && nested.score_mode.is_some();
+                    Ok(Some(self.wanted_by(&nested.query, is_scored).await?.unwrap_or_default()))
                 }
                 Query::FunctionScore(scored) => {
+                    let is_scored = is_scored || scored.min_score.is_some() && self.pools_for_min_scores();
                     let is_replaced = scored.boost_mode == BoostMode::Replace
                         && !scored.functions.is_empty()
                         && !scored.reads_score();
                     let mut all = self.wanted_by(&scored.query, is_scored && !is_replaced).await?.unwrap_or_default();
                     // Lucene weighs the negative side of a `boosting` too, though only its matches matter.
                     let is_boosting = scored.is_boosted_whole && scored.boost_mode == BoostMode::Multiply;
-                    for function in scored.functions.iter().filter(|_| is_scored && is_boosting) {
-                        all.extend(self.wanted_by(&function.filter, true).await?.unwrap_or_default());
+                    for function in &scored.functions {
+                        all.extend(
+                            self.wanted_by(&function.filter, is_scored && is_boosting).await?.unwrap_or_default(),
+                        );
                     }
                     Ok(Some(all))
                 }

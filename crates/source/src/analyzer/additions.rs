@@ -94,7 +94,8 @@ impl Run<'_> {
                 self.meter.charge(LOOKUP_COST * steps * steps)?;
                 if let Some((from, to)) = rule {
                     (matched_until, keeps_own) = (place + from.len(), to.contains(from));
-                    for words in to.iter().filter(|words| *words != from) {
+                    let own = to.iter().position(|words| words == from);
+                    for (_, words) in to.iter().enumerate().filter(|&(number, _)| Some(number) != own) {
                         added.resize_with(added.len().max(words.len()), Vec::new);
                         for (offset, new) in words.iter().enumerate() {
                             self.meter.charge(LOOKUP_COST + ADDED_WORD_COST + new.len())?;

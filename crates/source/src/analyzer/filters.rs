@@ -40,10 +40,7 @@ impl Run<'_> {
             WordFilter::FlatSynonyms(rules) => self.flat_synonyms(rules, &|sink| self.kept(source, sink), sink),
             WordFilter::Capture { patterns, keeps_word } => self.capture(patterns, *keeps_word, source, sink),
             WordFilter::Decompound(how) => self.decompound(how, source, sink),
-            WordFilter::Limit(most) => {
-                let mut words = 0..*most;
-                source(&mut |token| words.next().map_or(Ok(()), |_| sink(token)))
-            }
+            WordFilter::Limit(most) | WordFilter::LimitReadingAll(most) => self.limit(*most, source, sink),
             WordFilter::Grams { grams, keeps_word } => self.grams(*grams, *keeps_word, source, sink),
             WordFilter::Shingles(shingles) => self.shingles(shingles, LeadingGaps::Joined, source, sink),
             WordFilter::CjkBigrams { keeps_singles } => self.bigrams(*keeps_singles, source, sink),
@@ -82,6 +79,17 @@ impl Run<'_> {
             Some(edited) => sink(edited),
             None => Ok(()),
         })
+    }
+
+    /// As in Lucene, the words beyond the limit leave no gap.
+    fn limit(&self, most: usize, source: Source, sink: Sink) -> Result<u32, Error> {
+        let (mut words, mut end) = (0..most, 0);
+        let positions = source(&mut |token| {
+            let Some(_) = words.next() else { return Ok(()) };
+            end = token.position + 1;
+            sink(token)
+        })?;
+        Ok(if words.is_empty() && self.rules >= AnalysisRules::V11 { end } else { positions })
     }
 
     fn grams(&self, which: Grams, keeps_word: bool, source: Source, sink: Sink) -> Result<u32, Error> {

@@ -65,7 +65,7 @@ pub struct Analyzer<'a> {
     shingles: u8,
     /// Whether those follow each reading of the text. Otherwise they join the words in a row, as in the documents of older fields.
     follows_readings: bool,
-    /// Whether they leave out some of a position's readings if it has many, as they do in documents.
+    /// Whether they leave out some of a position's readings if it has many, as they do in the documents of older indexes.
     bounds_readings: bool,
     /// Whether they are Lucene's very shingles, as in an index from cluster version 10 on.
     has_lucenes_shingles: bool,
@@ -142,7 +142,8 @@ impl<'a> Analyzer<'a> {
         let word_prefixes =
             if let Some(Variety::WordPrefixes(min, max)) = field.variety() { Some((min, max)) } else { None };
         let makes_prefixes = analyzer.shingles > 0 && field.is_of_prefixes() || word_prefixes.is_some();
-        Analyzer { bounds_readings: true, makes_prefixes, word_prefixes, ..analyzer }
+        // Under later rules, a document gets all of its shingles, or is refused for their cost.
+        Analyzer { bounds_readings: analyzer.rules < AnalysisRules::V11, makes_prefixes, word_prefixes, ..analyzer }
     }
 
     /// The same, with the shingles that a multi-field of a `search_as_you_type` adds.
@@ -157,13 +158,14 @@ impl<'a> Analyzer<'a> {
         Analyzer { shingles, follows_readings, has_lucenes_shingles, leading_gaps, ..self }
     }
 
-    /// Whether it gives a position so many words that the ways through them would be too many to index.
+    /// Whether it gives a position so many words that its rules do not follow the ways through them.
     fn is_dense(self) -> bool {
-        self.filters.iter().any(|filter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_)))
+        self.rules < AnalysisRules::V11
+            && self.filters.iter().any(|filter| matches!(filter, WordFilter::Grams { .. } | WordFilter::Shingles(_)))
     }
 
     /// Whether it has a shingle for every run of words in a text, whichever of their synonyms are chosen,
-    /// unless a text has tens of thousands.
+    /// unless a text of an older index has tens of thousands.
     pub fn has_every_shingle(self) -> bool {
         self.adds_no_words() || self.has_lucenes_shingles
     }
@@ -254,6 +256,19 @@ impl<'a> Analyzer<'a> {
             matches!(it, WordFilter::Edit(WordEdit::Stop(_) | WordEdit::Length(..) | WordEdit::KeepOnly(_)))
         };
         self.rules >= AnalysisRules::V10 && self.filters.iter().skip_while(|it| !drops(it)).any(WordFilter::is_synonyms)
+    }
+
+    /// Whether the filter `limit` stops reading a text, which then ends with the last word that is kept.
+    pub fn stops_reading(self, text: &str, meter: &CostMeter) -> bool {
+        self.filters.iter().enumerate().any(|(place, filter)| match filter {
+            WordFilter::Limit(most) if self.rules >= AnalysisRules::V11 => {
+                let earlier = Analyzer { filters: &self.filters[..place], ..self.of_single_words() };
+                let mut words = 0;
+                earlier.tokens_within(text, meter, |_| words += 1);
+                words >= *most
+            }
+            _ => false,
+        })
     }
 
     /// The words of a document's text. Their positions never fall, and several may share one.

@@ -5,7 +5,7 @@ use super::{Sink, Source, Token, TokenType};
 use epochal_model::{AnalysisRules, Error, Reading, Stretch};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The readings of some runs of words, as a list or a set.
+/// The readings of some runs of words, as a list or a set. A run that is its own synonym is among its readings twice.
 pub(super) type Rules<R> = BTreeMap<Vec<String>, R>;
 
 /// One way to read a part of a text.
@@ -140,12 +140,14 @@ where
         let mut last_used = start;
         // The earlier rules keep their readings in alphabetical order, and give the text's own last.
         let comes_last = |words: &&Vec<String>| *words == from && !is_lucenes;
+        let mut alike_left = to.into_iter().filter(|words| *words == from).count();
         for words in to.into_iter().filter(|it| !comes_last(it)).chain(to.into_iter().filter(comes_last)) {
+            alike_left -= usize::from(words == from);
             for (number, word) in words.iter().enumerate() {
                 let position = if number == 0 { start } else { last_used };
                 let is_last = number + 1 == words.len();
                 last_used += u32::from(!is_last);
-                let token = match words == from {
+                let token = match words == from && alike_left == 0 {
                     true => matched[number].1.with_word(word),
                     false => Token::new(word, position, span.clone(), TokenType::Synonym),
                 };

@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
 
 const MAX_PATTERNS: usize = 64;
+/// More of the patterns that cut a source are slower to match than the whole source is to send.
+const MAX_BYTES_OF_PATTERNS: usize = 1024;
 /// A word of a text as it is read, marked and ranked, or a whole value with no words.
 const WORD_BYTES: usize = 192;
 /// A byte of a text, with the breaks between words and sentences that may follow it.
@@ -78,8 +80,7 @@ impl<'a> Highlighter<'a> {
     pub fn source(&self) -> SourceFilter {
         let paths = self.fields.keys().flat_map(|&id| self.schema.paths_into(self.schema.field(id)));
         let includes = Vec::from_iter(BTreeSet::from_iter(paths));
-        // A star in a field's name would be taken for a pattern, and many of those are slow to match.
-        if includes.iter().any(|path| path.contains('*')) {
+        if includes.iter().filter(|path| path.contains('*')).map(String::len).sum::<usize>() > MAX_BYTES_OF_PATTERNS {
             return SourceFilter::All;
         }
         SourceFilter::Paths { includes, excludes: Vec::new() }

@@ -118,7 +118,7 @@ impl Regex {
         }
         let pattern = match rules {
             AnalysisRules::V7 => version7::translate(java, flags, foldable_chars),
-            AnalysisRules::V8 | AnalysisRules::V10 => java::with_flags(java, flags),
+            AnalysisRules::V8 | AnalysisRules::V10 | AnalysisRules::V11 => java::with_flags(java, flags),
         };
         let pattern = pattern.map_err(bad)?;
         let (_, groups) = Regex::build(rules, &pattern, Some(MAX_AUTOMATON_BYTES)).map_err(bad)?;
@@ -178,7 +178,7 @@ impl Regex {
                 let groups = vec![Group::default(); nfa.group_info().all_group_len()];
                 (nfa.clone(), Engine::Library(PikeVM::new_from_nfa(nfa).or(Err(TOO_COMPLEX))?), groups)
             }
-            AnalysisRules::V8 | AnalysisRules::V10 => {
+            AnalysisRules::V8 | AnalysisRules::V10 | AnalysisRules::V11 => {
                 let (tree, groups, looks) = java::parse(pattern)?;
                 let compile = |tree: &_| compiler.build_from_hir(tree).or(Err(TOO_COMPLEX));
                 let (nfa, has_assertions) = (compile(&tree)?, assertions::are_in(&tree) || !looks.is_empty());

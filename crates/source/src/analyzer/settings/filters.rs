@@ -14,7 +14,7 @@ use epochal_model::{
     AnalysisRules, Decompounding, Delimiting, Error, PartClass, Pipeline, Shingles, Spelling, Stemmer, WordEdit,
     WordFilter, WordSet,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_SHINGLE_WORDS: usize = 16;
 const MAX_SEPARATOR_BYTES: usize = 32;
@@ -64,8 +64,9 @@ impl Reader<'_> {
                 })
             }
             "limit" => {
-                options.flag("consume_all_tokens", false)?;
-                WordFilter::Limit(options.number("max_token_count", 1, 1..=MAX_LENGTH)?)
+                let reads_all = options.flag("consume_all_tokens", false)? && self.rules >= AnalysisRules::V11;
+                let most = options.number("max_token_count", 1, 1..=MAX_LENGTH)?;
+                if reads_all { WordFilter::LimitReadingAll(most) } else { WordFilter::Limit(most) }
             }
             "keyword_repeat" => WordFilter::Repeat,
             "unique" => WordFilter::Unique { within_position: options.flag("only_on_same_position", false)? },
@@ -196,7 +197,7 @@ impl Reader<'_> {
             let (words, stem) = rule.split_once("=>").ok_or_else(problem)?;
             let stem = stem.trim().to_owned();
             for word in words.split(',').map(|word| word.trim().to_owned()) {
-                if word.is_empty() || stem.is_empty() {
+                if word.is_empty() || stem.is_empty() || self.rules >= AnalysisRules::V11 && stem.contains("=>") {
                     return Err(problem());
                 }
                 self.keep([&word, &stem])?;
@@ -219,15 +220,23 @@ impl Reader<'_> {
         let filters = earlier.filters.iter().filter(|filter| matches!(filter, WordFilter::Edit(_)));
         let earlier = &Pipeline { filters: filters.cloned().collect(), ..earlier.clone() };
         let mut rules = BTreeMap::<_, Vec<Vec<String>>>::new();
-        for rule in options.required_strings("synonyms")? {
-            if rule.is_empty() || rule.starts_with('#') {
+        // Lucene keeps the words that a list of equivalents has matched, apart from the synonyms that it gives them.
+        let (mut kept, mut own_synonyms) = (BTreeSet::new(), BTreeSet::new());
+        let reads_lines = self.rules >= AnalysisRules::V11;
+        let strings = options.required_strings("synonyms")?;
+        for rule in strings.iter().flat_map(|text| text.split(|it| reads_lines && matches!(it, '\n' | '\r'))) {
+            if rule.is_empty() || rule.starts_with('#') || reads_lines && rule.trim().is_empty() {
                 continue;
             }
-            let bad = |problem| invalid(format!("the synonym rule [{}] {problem}", excerpt(&rule)));
+            let bad = |problem| invalid(format!("the synonym rule [{}] {problem}", excerpt(rule)));
             // Earlier stages may multiply a rule's words, so they are counted as they come.
             let mut side = |text: &str| {
                 let mut runs = Vec::new();
-                for part in cut_unescaped(text, ",") {
+                let mut parts = cut_unescaped(text, ",");
+                if reads_lines && parts.iter().any(|part| !part.trim().is_empty()) {
+                    parts.retain(|part| !part.trim().is_empty());
+                }
+                for part in parts {
                     let stretches = Analyzer::from(earlier).stretches(without_escapes(part).trim(), MAX_WORDS);
                     let mut words = Vec::from_iter(stretches.into_iter().flatten().flatten().flatten());
                     // Lucene refuses a gap before or between the words, and never looks for one after them.
@@ -242,24 +251,32 @@ impl Reader<'_> {
                 }
                 Ok(runs)
             };
-            let (from, to) = match cut_unescaped(&rule, "=>")[..] {
+            let (from, to) = match cut_unescaped(rule, "=>")[..] {
                 [from, to] => (side(from)?, side(to)?),
                 [all] => side(all)
                     .map(|all| (all.clone(), all.into_iter().take(if expands { usize::MAX } else { 1 }).collect()))?,
                 _ => return Err(bad("has more than one [=>]")),
             };
+            let are_equivalent = expands && cut_unescaped(rule, "=>").len() == 1;
             // In Lucene a list of one word is no rule, and so closes no gap.
-            if self.rules >= AnalysisRules::V10 && expands && from.len() == 1 && cut_unescaped(&rule, "=>").len() == 1 {
+            if self.rules >= AnalysisRules::V10 && are_equivalent && from.len() == 1 {
                 continue;
             }
             for (number, from) in from.into_iter().enumerate().filter(|_| !to.is_empty()) {
                 self.keep(to.iter().flatten().filter(|_| number > 0))?;
+                if to.iter().filter(|run| **run == from).count() > usize::from(are_equivalent) {
+                    own_synonyms.insert(from.clone());
+                }
+                kept.extend(are_equivalent.then(|| from.clone()));
                 rules.entry(from).or_default().extend(to.iter().cloned());
             }
         }
-        for runs in rules.values_mut() {
-            let mut seen = std::collections::BTreeSet::new();
+        for (from, runs) in &mut rules {
+            let mut seen = BTreeSet::new();
             runs.retain(|run| seen.insert(run.clone()));
+            if self.rules >= AnalysisRules::V11 && kept.contains(from) && own_synonyms.contains(from) {
+                runs.push(from.clone());
+            }
         }
         Ok(match is_graph {
             true => as_graph(self.rules, rules, true),
@@ -321,8 +338,8 @@ fn shingles(options: &Options) -> Result<Shingles, Error> {
 /// Words, and the names of lists such as `_english_`.
 pub(super) fn stop_words(options: &Options, default: &str) -> Result<Vec<String>, Error> {
     let given = options.strings("stopwords")?.unwrap_or_else(|| default.split(' ').map(String::from).collect());
-    let mut all = std::collections::BTreeSet::new();
-    for word in std::collections::BTreeSet::from_iter(given) {
+    let mut all = BTreeSet::new();
+    for word in BTreeSet::from_iter(given) {
         let unknown = || invalid(format!("the stop words [{}] are not supported", excerpt(&word)));
         match word.strip_prefix('_').and_then(|rest| rest.strip_suffix('_')) {
             Some("none") => {}
