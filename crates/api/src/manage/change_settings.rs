@@ -47,9 +47,10 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let terms = request.terms()?;
     request.body.clear();
 
-    let chosen =
-        indexes::read_as(&mut request, expression, |all| all, |_, index| (index.id, index.shards, index.name.clone()))
-            .await?;
+    let chosen = indexes::read_as(&mut request, expression, names::Selection::changing, |_, index| {
+        (index.id, index.shards, index.name.clone())
+    })
+    .await?;
     let (epoch, chosen) = (chosen.epoch, chosen.value);
     let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
     let names = request.names_to_report(terms.key.filter(|_| are_reported), names).await?;

@@ -347,7 +347,8 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     request.take_active_shards()?;
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
-    let chosen = read_as(&mut request, Some(expression), |it| it, |_, index| (index.id, index.name.clone()));
+    let chosen =
+        read_as(&mut request, Some(expression), Selection::changing, |_, index| (index.id, index.name.clone()));
     let chosen = chosen.await?;
     let names = chosen.value.iter().flatten().map(|(_, name)| name.clone()).collect();
     let names = request.names_to_report(terms.key.filter(|_| is_closed), names).await?;

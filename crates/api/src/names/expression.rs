@@ -51,10 +51,29 @@ pub fn patterns(expression: &str) -> impl Iterator<Item = &str> {
 
 /// For a deletion that knows no exclusions, and would take what one was meant to spare.
 pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Result<()> {
-    match patterns.find(|pattern| pattern.starts_with('-')) {
+    match patterns.find(|pattern| pattern.trim_start().starts_with('-')) {
         Some(exclusion) => Err(Failure::illegal(format!("an exclusion is not supported here: [{exclusion}]"))),
         None => Ok(()),
     }
+}
+
+/// Refuses a part that looks like an exclusion, and can exclude nothing. No name begins with `-` or has a space.
+pub(super) fn refuse_idle_exclusions(expression: &str, expands_wildcards: bool) -> Result<()> {
+    for (text, part) in patterns(expression).zip(parts(expression)) {
+        let fault = match part {
+            _ if !text.trim_start().starts_with('-') => continue,
+            _ if text.contains(char::is_whitespace) => "has a space",
+            Part { is_exclusion: false, .. } => "follows no wildcard",
+            _ if part.name.starts_with('-') => "has a second [-]",
+            _ if !expands_wildcards => "needs an [expand_wildcards] with open indexes",
+            _ => continue,
+        };
+        return Err(Failure::illegal(format!(
+            "the exclusion [{text}] {fault}, and so would spare nothing from this request; list what is meant, or exclude it \
+             after a pattern, as in [logs-*,-logs-old*]"
+        )));
+    }
+    Ok(())
 }
 
 /// Says which part of an expression was not found, if one was not. The refusal that is kept for a retry has lost that.

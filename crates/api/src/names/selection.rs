@@ -1,6 +1,6 @@
 //! Which indexes an expression such as `shop,old-*,-old-7` stands for.
 
-use super::expression::{Part, find, parts, patterns, work_of_matching};
+use super::expression::{Part, find, parts, patterns, refuse_idle_exclusions, work_of_matching};
 use super::resolved::{Resolved, check_exclusions_spare};
 use crate::request::meter_of;
 use epochal_compat::ClusterVersion;
@@ -29,6 +29,8 @@ pub struct Selection {
     expands_to_closed: Option<bool>,
     /// Whether only the indexes' own names count.
     ignores_aliases: bool,
+    /// Whether the request deletes or changes what it finds.
+    is_to_change: bool,
 }
 
 impl Default for Selection {
@@ -39,6 +41,7 @@ impl Default for Selection {
             expands_wildcards: true,
             expands_to_closed: None,
             ignores_aliases: false,
+            is_to_change: false,
         }
     }
 }
@@ -83,6 +86,11 @@ impl Selection {
         Selection { expands_to_closed: self.expands_to_closed.or(Some(false)), ..self }
     }
 
+    /// The same for a request that deletes or changes what it finds, and so must not pass over what was meant as an exclusion.
+    pub fn changing(self) -> Selection {
+        Selection { is_to_change: true, ..self }
+    }
+
     /// For a request that needs their documents, and so fails if it stands for a closed index.
     pub fn select_open(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
         let mut indexes = self.sparing_closed().select(reader, expression)?;
@@ -100,7 +108,7 @@ impl Selection {
 
     /// For a request that deletes the indexes themselves. An alias stands for none of them.
     pub fn select_to_delete(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
-        let indexes = Selection { ignores_aliases: true, ..self }.select(reader, expression)?;
+        let indexes = Selection { ignores_aliases: true, ..self.changing() }.select(reader, expression)?;
         check_exclusions_spare(reader, &indexes, expression).map(|()| indexes)
     }
 
@@ -123,6 +131,9 @@ impl Selection {
             return Err(Failure::illegal(format!("a list of indexes has at most {MAX_PATTERNS} parts")));
         }
         patterns(expression).try_for_each(epochal_model::refuse_date_math)?;
+        if self.is_to_change && reader.cluster_version() >= ClusterVersion::V11 {
+            refuse_idle_exclusions(expression, self.expands_wildcards)?;
+        }
         let (indexes, meter) = (reader.indexes(), meter_of(reader));
         let aliases = reader.aliases().map(|(alias, _)| alias.name.as_str());
         let work = work_of_matching(expression, indexes.iter().map(|index| index.name.as_str()).chain(aliases));

@@ -406,7 +406,8 @@ impl SearchBody {
         }
         match &self.target {
             Target::Index(name) => reader.open_index(name).map(|index| vec![index]).or_else(|_| {
-                let mut indexes = self.selection.select_open(reader, name)?;
+                let selection = if self.changes_matches { self.selection.changing() } else { self.selection };
+                let mut indexes = selection.select_open(reader, name)?;
                 if let Some((left_out, after)) = &self.leaves_out {
                     indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
                 }

@@ -82,6 +82,29 @@ fn a_write_by_a_query_refuses_an_exclusion_that_would_not_spare_its_index() {
 }
 
 #[test]
+fn no_request_that_deletes_or_changes_passes_over_what_looks_like_an_exclusion() {
+    let (_server, client) = colours();
+    for names in ["i2,i3,-i3*", "i2,i3,-i3", "i*,%20-i3*", "i*,-%20i3*", "i*,-i3*%20", "i*,--i3*", "-i3*,i*"] {
+        for (method, path, body) in [
+            ("DELETE", "", ""),
+            ("POST", "/_delete_by_query", r#"{"query":{"match_all":{}}}"#),
+            ("POST", "/_update_by_query", ""),
+            ("POST", "/_close", ""),
+            ("PUT", "/_block/write", ""),
+            ("PUT", "/_settings", r#"{"blocks.write":true}"#),
+        ] {
+            let reply = client.send(method, &format!("/{names}{path}?ignore_unavailable=true"), body);
+            refused(reply, 400, ILLEGAL, "would spare nothing");
+        }
+    }
+    let unexpanded = client.send("POST", "/x*,f-mixed,-i3*/_delete_by_query?q=*&expand_wildcards=none", "");
+    refused(unexpanded, 400, ILLEGAL, "would spare nothing");
+    assert_eq!(found(&client, "*"), "f-1:bgr i2:bgr i3:bgr i4:bgr");
+    assert_eq!(found(&client, "i2,i3,-i3*"), "i2:bgr i3:bgr");
+    client.put("/i3/_doc/r", json!({})).ok();
+}
+
+#[test]
 fn indexes_are_deleted_by_a_list_or_a_pattern_all_or_none() {
     let (_server, client) = colours();
     let left = || client.get("/_cat/indices?h=index&s=index").text.replace('\n', " ");
