@@ -92,7 +92,7 @@ async fn page(
 ) -> Result<(Arc<Index>, ChangePage)> {
     let index = epochal_api::names::whole_index(reader, name)?;
     let gone = |reason: String| Failure::from(ErrorKind::ChangesGone.because(reason)).about(name);
-    let floor = reader.floor_of_feed(index.id).filter(|_| index.schema.wanted_changes().is_some());
+    let floor = reader.floor_of_feed(&index)?;
     let from = match (start, floor) {
         (Start::Cursor(cursor), _) if (cursor.cluster, cursor.index) != (cluster, index.id) => {
             return Err(gone(format!("the cursor is of another index than [{name}] now stands for; scan this one")));

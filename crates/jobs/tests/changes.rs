@@ -194,3 +194,20 @@ fn an_alias_that_is_put_again_keeps_its_feed_unless_it_was_gone_in_between() {
         }
     });
 }
+
+#[test]
+fn a_reader_is_not_told_that_an_index_records_no_changes_while_that_is_being_deleted() {
+    for_seeds(1, shape, async |rig| {
+        rig.must("PUT /shop", json!({"settings": {"changes": "after"}})).await;
+        // The deletion is sealed long before it is visible.
+        let slow = rig.cluster.impose(&[0, 1, 2], &[Condition::SlowDisk(SECOND / 20)]);
+        let read = async |gateway| loop {
+            match rig.send(gateway, "GET /shop/_changes?after=now", None, "").await.unwrap() {
+                (200, _) => sleep(SECOND / 200).await,
+                (status, answer) => break assert_eq!(status, 404, "{answer}"),
+            }
+        };
+        join(futures::future::join_all([0, 1, 2].map(read)), rig.must("DELETE /shop", "")).await;
+        rig.cluster.lift(slow);
+    });
+}

@@ -7,7 +7,7 @@
 use crate::Reader;
 use epochal_coordinator::{Catalog, ChangeLog};
 use epochal_model::{
-    ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, IndexId, PartitionId, ReplicaSet, Seq,
+    ChangePosition, ChangeSlice, DocumentChange, Epoch, Error, ErrorKind, Index, IndexId, PartitionId, ReplicaSet, Seq,
 };
 use epochal_routes::Hedge;
 use epochal_routes::messages::{ChangeBlocks, ReadChanges};
@@ -52,8 +52,17 @@ impl Reader {
         self.catalog.change_log(index).map(|log| log.floor)
     }
 
-    /// The same for clients, who are not given what was recorded only for a job.
-    pub fn floor_of_feed(&self, index: IndexId) -> Option<Epoch> {
+    /// The same for clients, who are not given what was recorded only for a job. `None` if the index asks for no changes.
+    pub fn floor_of_feed(&self, index: &Index) -> Result<Option<Epoch>, Error> {
+        // Logs have no history. If one has ended since the reader's epoch, the read is made again, by a newer one.
+        index
+            .schema
+            .wanted_changes()
+            .map(|_| self.latest_floor_of_feed(index.id).ok_or_else(|| self.outlive()))
+            .transpose()
+    }
+
+    fn latest_floor_of_feed(&self, index: IndexId) -> Option<Epoch> {
         self.catalog.change_log(index)?.floor_of_feed()
     }
 
@@ -77,7 +86,7 @@ impl Reader {
 
     /// The same for clients, who have [their own floor](Self::floor_of_feed).
     pub async fn feed(&self, wanted: WantedChanges) -> Result<ChangePage, Error> {
-        check_floor(self.floor_of_feed(wanted.index), wanted)?;
+        check_floor(self.latest_floor_of_feed(wanted.index), wanted)?;
         self.changes(wanted).await
     }
 
