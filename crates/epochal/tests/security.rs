@@ -974,11 +974,15 @@ fn only_an_admin_rethrottles_a_switch_and_a_limited_key_starts_no_task() {
 fn a_limited_keys_items_for_too_many_indexes_are_put_off_and_not_applied() {
     let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["orders-*"]}));
     admin.put("/shop/_doc/1?timeout=25s", json!({})).ok();
-    let names = (0..257).map(|day| format!("orders-{day}")).chain(["shop".into()]);
-    let answer = partner
-        .post_lines("/_bulk?timeout=25s", names.map(|name| json!({"delete": {"_index": name, "_id": "1"}})))
-        .ok();
-    assert_eq!([255, 256, 257].map(|place| answer["items"][place]["delete"]["status"].clone()), [404, 429, 429]);
+    let statuses = |client: &Client, is_atomic: bool| {
+        let names = (0..257).map(|day| format!("orders-{day}")).chain(["shop".into()]);
+        let lines = names.map(|name| json!({"delete": {"_index": name, "_id": "1"}}));
+        let answer = client.post_lines(&format!("/_bulk?timeout=25s&atomic={is_atomic}"), lines).ok();
+        [255, 256, 257].map(|place| answer["items"][place]["delete"]["status"].clone())
+    };
+    assert_eq!(statuses(&partner, true), [404, 429, 429]);
+    assert_eq!(statuses(&partner, false), [404, 403, 403]);
+    assert_eq!(statuses(&partner.with_header("Idempotency-Key", "once"), false), [404, 403, 403]);
     admin.get("/shop/_doc/1").ok();
 }
 

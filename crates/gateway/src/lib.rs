@@ -55,7 +55,7 @@ pub use relay::serve_as_relay;
 pub use repositories::Present;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
-pub use write::{LargeBulk, WAIT_OF_A_MIRROR};
+pub use write::{Bulk, BulkOutcome, WAIT_OF_A_MIRROR};
 
 use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};

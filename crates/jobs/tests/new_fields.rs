@@ -185,7 +185,7 @@ fn an_item_that_gets_a_429_for_its_cost_maps_nothing() {
         let mut bulk = String::from_iter((0..40).map(|n| item("update", "large", json!({"doc": {"n": n}}))));
         bulk += &item("index", "small", json!({"weight": 2}));
         bulk += &item("update", "large", json!({"doc": {"height": 2}}));
-        let items = rig.must("POST /shop/_bulk?timeout=1m", bulk).await["items"].take();
+        let items = rig.must("POST /shop/_bulk?timeout=1m&atomic=true", bulk).await["items"].take();
         assert_eq!(items[39]["update"]["status"], 429);
         assert_mapped_just_if_stored(rig, "weight", &items[40]).await;
         assert!(!assert_mapped_just_if_stored(rig, "height", &items[41]).await);

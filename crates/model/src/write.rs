@@ -61,6 +61,8 @@ pub enum Expect {
     Alias,
     /// The very index that it was when the write was decided on, and none that has been given the name since.
     Same(IndexId),
+    /// The index that its sender has aimed it at. If the name leads elsewhere, all of its request is refused for now, to be aimed again.
+    Aimed(IndexId),
 }
 
 /// The rarer parts of a [`Write`].

@@ -24,7 +24,7 @@ GRAMS = {"tokenizer": {"grams": {"type": "ngram", "min_gram": 3, "max_gram": 4}}
 def send_until_done(cluster, items):
     """Does as the manual says, and gives the number of rounds."""
     for rounds in range(1, 200):
-        status, answer = cluster.ask("POST", "/_bulk?timeout=60s", [line for item in items for line in item])
+        status, answer = cluster.ask("POST", "/_bulk?timeout=60s&atomic=true", [line for item in items for line in item])
         assert status in (200, 429), answer
         if status == 200:
             items = [item for item, it in zip(items, answer["items"]) if next(iter(it.values()))["status"] == 429]

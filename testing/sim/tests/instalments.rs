@@ -1,6 +1,6 @@
 //! Bulks that are applied in instalments.
 
-use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_gateway::{Bulk, Gateway, ReadOptions, Reader};
 use epochal_model::{
     Account, Action, Error, ErrorKind, Expect, FieldKind, IdempotencyKey, Schema, UnknownFields, Write, WriteOutcome,
 };
@@ -41,6 +41,11 @@ fn bulk(name: &str, items: usize) -> Vec<Write> {
     (0..items).map(item).collect()
 }
 
+fn large_bulk(writes: &[Write]) -> Bulk {
+    let (writes, sizes) = (writes.to_vec(), writes.iter().map(|write| write.action.bytes() as u32).collect());
+    Bulk { writes, sizes, is_large: true, is_atomic: false, names_stored_script: false }
+}
+
 /// A gateway that dies leaves the outcome unknown.
 async fn send(
     cluster: &Cluster,
@@ -49,8 +54,8 @@ async fn send(
     key: Option<IdempotencyKey>,
     timeout: Duration,
 ) -> Result<Vec<WriteOutcome>, ErrorKind> {
-    let writes = writes.to_vec();
-    let write = async move |it: Gateway| it.write_large_bulk(&Account::unlimited(), writes, key, timeout).await;
+    let bulk = large_bulk(writes);
+    let write = async move |it: Gateway| it.write_bulk(&Account::unlimited(), bulk, key, timeout, || timeout).await;
     let answer = cluster.run_on(gateway, write).ok_or(ErrorKind::Unavailable)?.await.ok();
     answer.ok_or(ErrorKind::OutcomeUnknown)?.map(|it| it.outcomes).map_err(|error: Error| error.kind)
 }
@@ -253,5 +258,26 @@ fn the_first_document_with_a_field_chooses_its_type() {
         let index = cluster.run_on(GATEWAYS[0], read).unwrap().await.unwrap();
         let kinds = Vec::from_iter((1..=6).map(|number| index.schema.find(&format!("f{number}")).unwrap().1.kind));
         assert!(kinds.iter().all(|&kind| kind != FieldKind::Text), "{kinds:?}");
+    });
+}
+
+#[test]
+fn an_instalment_that_needs_too_much_memory_is_applied_in_parts() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let small = (0..1000).map(|id| put(id.to_string(), "{}".into()));
+        let large = (0..30).map(|at| put("large".into(), format!(r#"{{"at":{at},"p":"{}"}}"#, "x".repeat(PADDING))));
+        let writes = Vec::from_iter(small.chain(large));
+        let bulk = large_bulk(&writes);
+        let write = async move |it: Gateway| {
+            let account = it.pool().open();
+            while account.charge(1 << 20).is_ok() {}
+            account.refund(3 << 20);
+            it.write_bulk(&account, bulk, key("k", ""), 60 * SECOND, || 60 * SECOND).await
+        };
+        let outcomes = cluster.run_on(GATEWAYS[0], write).unwrap().await.unwrap().unwrap().outcomes;
+        assert!(epochs(&outcomes[1000..]) > 1 && outcomes.iter().all(|outcome| outcome.result.is_ok()));
+        assert!(send(cluster, GATEWAYS[1], &writes, key("k", ""), 60 * SECOND).await == Ok(outcomes));
+        assert_stored(cluster, &writes, |_| true).await;
     });
 }

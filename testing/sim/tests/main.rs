@@ -20,6 +20,7 @@ mod pace;
 mod pins;
 mod poison;
 mod probes;
+mod rebinding;
 mod regrouping;
 mod relays;
 mod repartitioning;

@@ -8,6 +8,7 @@
 //! | `copying` | No process works with one of a copy of its cluster, whatever an address on record leads to. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
+//! | `instalments` | Each item of a bulk in instalments is applied once, in the index that its name first led to, or is refused. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
 //! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
 //! | `moving` | And as a replica is handed over, though some go by the old roster. |
@@ -33,6 +34,7 @@ mod catalog;
 mod collection;
 mod copying;
 mod freshness;
+mod instalments;
 mod keys;
 mod moving;
 mod regrouping;

@@ -58,6 +58,8 @@ struct Metadata<'a> {
 pub struct Labels {
     verbs: Vec<Verb>,
     indexes: Vec<(String, usize)>,
+    /// The length of each one's document, until that is taken.
+    pub sizes: Vec<u32>,
 }
 
 impl Labels {
@@ -98,6 +100,7 @@ pub fn parse(
                 Verb::Delete => &[],
                 _ => lines.next().ok_or_else(|| Failure::illegal("the action has no document after it"))?.1,
             };
+            labels.sizes.push(source.len() as u32);
             item.into_write(body.slice_ref(source), meter)
         });
         let (write, filter) = write.map_err(|failure| on_line(number, failure))?;

@@ -15,6 +15,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
+use epochal_gateway::{Bulk, BulkOutcome};
 use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
 use epochal_platform::{Deadline, in_proportion_to};
 use item::{Item, RESULT_BYTES, Shared};
@@ -25,6 +26,9 @@ use std::time::Duration;
 const MAX_BYTES_OF_AN_ATOMIC_BULK: usize = 10 << 20;
 /// Instalments give way to edits, so each of their bytes lengthens the default timeout so many times as much.
 const SLOWNESS_OF_INSTALMENTS: usize = 4;
+/// Instalments have by default at least as long as a write of so many bytes, since a small bulk comes to them by its cost. That is 25 s,
+/// and so less than JavaScript's and Java's clients wait.
+const LEAST_BYTES_TO_ALLOW_FOR_INSTALMENTS: usize = 80 << 20;
 /// So much of the timeout is kept back for writing each.
 const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
 
@@ -65,7 +69,8 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         let [verb, index, id] = [verb.name(), index, id.unwrap_or_default()].map(str::as_bytes);
         request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body])
     });
-    let (write, filter) = with_stored_scripts(&request, |meter| item.clone().into_write(body.clone(), meter)).await?;
+    let ((write, filter), _) =
+        with_stored_scripts(&request, |meter| item.clone().into_write(body.clone(), meter)).await?;
     // Java's high-level client says it in both places.
     if must_upsert && !matches!(&write.action, Action::Update(update) if update.upsert.as_ref() == Some(&update.patch))
     {
@@ -107,11 +112,11 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
         // It is there to be refused by a gateway that would ignore the header.
         request.params.ignore(&["restoring"]);
     }
-    let must_be_atomic = request.params.flag("atomic")? == Some(true);
+    let is_atomic = request.params.flag("atomic")? == Some(true);
     request.params.finish()?;
     request.required_body()?;
     let is_large = request.body.len() > MAX_BYTES_OF_AN_ATOMIC_BULK;
-    if is_large && must_be_atomic {
+    if is_large && is_atomic {
         return Err(Failure::too_large(
             "only a bulk of up to 10 MB can be [atomic]; fill a new index and move an alias",
         ));
@@ -123,20 +128,27 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     // What has been parsed must be freed before the client is refused.
     let deadline = Deadline::after(request.deadline.left_beside(request.body.len()));
     let parse = |meter: Meter| bulk::parse(&request.body, index, &shared, Meter { deadline, ..meter });
-    let (mut writes, labels, filters) = with_stored_scripts(&request, parse).await?;
+    let ((mut writes, mut labels, filters), names_stored_script) = with_stored_scripts(&request, parse).await?;
     spare_what_clients_made(&request, &mut writes);
-    let time_left = request.deadline.left_beside(request.body.len());
-    let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
-    let (Request { gateway, account, .. }, timeout) = (&request, time_left - time_to_reply);
-    let mut outcomes = if is_large {
-        let bulk = Box::pin(gateway.write_large_bulk(account, writes, key?, timeout)).await?;
-        if bulk.is_in_instalments {
-            request.warnings.add("a bulk of over 10 MB is applied in instalments, so a search may see a part of it");
-        }
-        bulk.outcomes
-    } else {
-        gateway.write_for(account, writes, key?, timeout).await?
+    let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32);
+    let timeout = || {
+        let time_left = request.deadline.left_beside(request.body.len());
+        time_left - time_to_reply.min(time_left / 10)
     };
+    let time_for_instalments = || {
+        if !is_atomic {
+            request.deadline.allow_for(LEAST_BYTES_TO_ALLOW_FOR_INSTALMENTS);
+        }
+        timeout()
+    };
+    let bulk = Bulk { writes, sizes: std::mem::take(&mut labels.sizes), is_large, is_atomic, names_stored_script };
+    let BulkOutcome { mut outcomes, is_in_instalments } =
+        request.gateway.write_bulk(request.account, bulk, key?, timeout(), time_for_instalments).await?;
+    if is_in_instalments {
+        request.warnings.add(
+            "a bulk of over 10 MB, or too costly for one epoch, is applied in instalments, so a search may see a part of it",
+        );
+    }
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
     filters.apply(&mut outcomes, request.meter().deadline)?;
@@ -146,7 +158,7 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
     emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors));
     // Java's high-level client fails on any member that it does not know.
-    if is_large && !needs_bare_errors(request.headers) {
+    if is_in_instalments && !needs_bare_errors(request.headers) {
         let epoch = outcomes.iter().map(|outcome| outcome.epoch).max().unwrap_or_default();
         emit!(&mut out, r#","epoch":"#, epoch.0);
     }
@@ -182,14 +194,15 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     Ok(Reply::new(200, out))
 }
 
-/// Parses a body. The stored scripts are fetched only if it turns out to name one.
-async fn with_stored_scripts<T>(request: &Request<'_>, parse: impl Fn(Meter) -> Result<T>) -> Result<T> {
+/// Parses a body. The stored scripts are fetched only if it turns out to name one, which this tells.
+async fn with_stored_scripts<T>(request: &Request<'_>, parse: impl Fn(Meter) -> Result<T>) -> Result<(T, bool)> {
     match in_proportion_to(request.body.len(), || parse(request.meter())) {
         Err(failure) if failure.is_for_stored_scripts() => {}
-        parsed => return parsed,
+        parsed => return Ok((parsed?, false)),
     }
     let scripts = Box::pin(request.gateway.stored_scripts(request.deadline.left())).await?;
-    in_proportion_to(request.body.len(), || parse(Meter { stored_scripts: Some(&scripts), ..request.meter() }))
+    let meter = Meter { stored_scripts: Some(&scripts), ..request.meter() };
+    Ok((in_proportion_to(request.body.len(), || parse(meter))?, true))
 }
 
 /// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,

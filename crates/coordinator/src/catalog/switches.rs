@@ -22,6 +22,11 @@ impl Catalog {
         later.fold(index, |index, switch| if switch.source == index { switch.destination } else { index })
     }
 
+    /// Whether an index has taken the place of another after a recent epoch.
+    pub fn is_successor(&self, index: IndexId, after: Epoch) -> bool {
+        self.switches.0.iter().any(|switch| switch.epoch > after && switch.destination == index)
+    }
+
     pub(crate) fn note_switch(&mut self, switch: Switched) {
         if self.switches.0.len() == MAX_SWITCHES {
             self.switches.0.remove(0);

@@ -26,7 +26,7 @@ fn patches_beyond_the_budget_fail_alike_on_every_replica_and_at_every_replay() {
     client.put("/shop", json!({"mappings": {"dynamic": false, "properties": {"tags": {"type": "keyword"}}}})).ok();
     client.put("/shop/_doc/1?timeout=30s", json!({"n": 0, "picture": "x".repeat(1_000_000)})).ok();
     let patches = (1..=1000).flat_map(|n| [json!({"update": {"_id": "1"}}), json!({"doc": {"n": n}})]);
-    let applied = applied_prefix(&client.post_lines("/shop/_bulk?timeout=30s", patches).ok());
+    let applied = applied_prefix(&client.post_lines("/shop/_bulk?timeout=30s&atomic=true", patches).ok());
     assert!((10..100).contains(&applied), "{applied}");
 
     (0..3).for_each(|node| cluster.kill(node));
@@ -56,10 +56,10 @@ fn each_update_is_shown_through_its_own_filter_or_that_of_the_url() {
 }
 
 #[test]
-fn one_bulk_creates_only_so_many_indexes() {
+fn one_epoch_creates_only_so_many_indexes() {
     let (_server, client) = shop();
     let lines = (0..2000).flat_map(|n| [json!({"index": {"_index": format!("i{n}")}}), json!({"a": 1})]);
-    assert_eq!(applied_prefix(&client.post_lines("/_bulk?timeout=30s", lines).ok()), 256);
+    assert_eq!(applied_prefix(&client.post_lines("/_bulk?timeout=30s&atomic=true", lines).ok()), 256);
     client.get("/i256").expect(404);
 }
 

@@ -19,6 +19,7 @@ mod fields;
 mod hidden_source;
 mod hybrid;
 mod indexes;
+mod instalments;
 mod java;
 mod listings;
 mod live;

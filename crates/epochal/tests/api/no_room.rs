@@ -1,4 +1,4 @@
-//! A sound item that there is no room for gets a 429, and a client that sends such items again loses nothing.
+//! In an atomic bulk, a sound item that there is no room for gets a 429, and a client that sends such items again loses nothing.
 
 use super::*;
 use crate::harness::Cluster;
@@ -16,7 +16,7 @@ fn patch(id: &str, doc: Value) -> Item {
 }
 
 fn send(client: &Client, items: &[Item]) -> Vec<Value> {
-    let answer = client.post_lines("/_bulk?timeout=120s", items.concat()).ok();
+    let answer = client.post_lines("/_bulk?timeout=120s&atomic=true", items.concat()).ok();
     let results = answer["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap().values());
     let results = Vec::from_iter(results.cloned());
     assert!(results.iter().all(|result| result["_epoch"] == results[0]["_epoch"]), "{answer}");
@@ -43,7 +43,7 @@ fn ship(client: &Client, name: &str, items: &[Item]) -> Vec<u64> {
     last
 }
 
-fn create_shop_of_pictures(client: &Client, ids: &[&str], bytes: usize) {
+pub(super) fn create_shop_of_pictures(client: &Client, ids: &[&str], bytes: usize) {
     let properties = json!({"n": {"type": "long"}, "picture": {"type": "object", "enabled": false}});
     client.put("/shop", json!({"mappings": {"dynamic": "strict", "properties": properties}})).ok();
     for id in ids {

@@ -2,7 +2,7 @@
 //!
 //! A request is admitted, given its indexes ([`targets`]), and queued. Queued requests are gathered into a [`batch`],
 //! which shares one sync on each partition and one proposal among them. A large request is not queued, but *goes alone*,
-//! as a batch of its own. A huge one is first cut into [`instalments`].
+//! as a batch of its own. A huge or costly one goes on in [`instalments`].
 
 mod batch;
 mod by_name;
@@ -27,7 +27,7 @@ mod timing;
 mod trial;
 
 pub(crate) use gathering::start_forming_batches;
-pub use instalments::LargeBulk;
+pub use instalments::{Bulk, BulkOutcome};
 pub(crate) use targets::Stretch;
 
 use crate::admin::outcome_unknown;
@@ -223,7 +223,12 @@ impl Gateway {
         for which in [second, Try::Last] {
             // The key has the failure for its result. A retry finds that again, and so comes to the next key too.
             let (again, next_key) = match which {
-                Try::Last if !second.may_have_lacked_a_lull(&outcomes, self.memory()) => break,
+                Try::Last if !second.may_have_lacked_a_lull(&outcomes, self.memory()) => {
+                    let left = timeout.saturating_sub(began.elapsed());
+                    let keyed = keyed.clone().zip(key).map(|(it, key)| Keyed { key: key.for_last_try(), ..it });
+                    outcomes = Box::pin(self.forgo_last_try(account, &first, outcomes, keyed, left)).await?;
+                    break;
+                }
                 Try::Last => (no_room::last_try(&first, &outcomes), key.map(IdempotencyKey::for_last_try)),
                 _ => (no_room::second_try(&first, &outcomes), keyed.as_ref().map(|it| it.key.for_second_try())),
             };
@@ -313,7 +318,7 @@ impl Gateway {
             );
             ticket = self.0.admission.enter(Work::Write)?;
         }
-        aimed.filter(|_| targets.growth.is_none()).inspect(|it| it.notify_one());
+        aimed.filter(|_| targets.growth.is_none() && !targets.puts_off_any()).inspect(|it| it.notify_one());
         // The leader may be holding back the queue's batches until this one has been applied.
         let mirrors = writes.first().is_some_and(mirrors);
         let claim = Arc::new(Claim::default());

@@ -4,10 +4,14 @@
 //! a document are refused with the first. It ends because a request of which no item could be paid for gets a
 //! [second try](second_try), which is sure to decide one. Only a document that is far outgrown needs a [last try](last_try).
 
+use crate::write::retry_window::Keyed;
 use crate::write::targets::Targets;
+use crate::{Gateway, deadline, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_writes};
-use epochal_model::{Action, Error, ErrorKind, Write, WriteOutcome};
-use std::collections::BTreeMap;
+use epochal_model::{Account, Action, Error, ErrorKind, Write, WriteOutcome};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::timeout_at;
 
 /// Which of a request's tries it is. From the second on, its first write has a grant of its own, and any others are refusals.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +56,41 @@ impl Try {
     }
 }
 
+impl Gateway {
+    /// Keeps the second try's refusals under the key of the last. A copy at a gateway with more memory would otherwise make that
+    /// try, and apply what this one's client is told was refused. If it already has, this gives its results.
+    pub(super) async fn forgo_last_try(
+        &self,
+        account: &Account,
+        first: &Write,
+        outcomes: Vec<WriteOutcome>,
+        keyed: Option<Keyed>,
+        timeout: Duration,
+    ) -> Result<Vec<WriteOutcome>, Error> {
+        let (Some(_), Some(mut refusals), Some(WriteOutcome { result: Err(error), epoch, .. })) =
+            (&keyed, last_try(first, &outcomes), outcomes.first())
+        else {
+            return Ok(outcomes);
+        };
+        let by = deadline(timeout);
+        let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        if view.catalog.cluster_version_at(*epoch) < ClusterVersion::V11 {
+            return Ok(outcomes);
+        }
+        refusals[0].action = Action::Refuse(error.clone());
+        let left = by.saturating_duration_since(tokio::time::Instant::now());
+        let mut kept = self.attempt(account, refusals, keyed, Try::First, left, None).await?;
+        kept.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
+        Ok(kept)
+    }
+}
+
 impl Targets {
+    /// Whether a write is refused for want of room, which it may have needed for a new field.
+    pub(super) fn puts_off_any(&self) -> bool {
+        self.refusals.values().any(is_put_off)
+    }
+
     /// Refuses the writes that follow a temporary refusal of their document.
     pub(super) fn keep_order(&mut self, writes: &[Write]) {
         if !self.refusals.values().any(|error| error.kind.is_temporary()) {

@@ -134,6 +134,7 @@ impl Shared {
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
             // By the very catalog that gives the targets, so the coordinator's check of those covers the key as well.
             let allowed = limits.map_or(Ok(()), |key| check_limits(key, writes, &view.catalog));
+            let allowed = allowed.and_then(|()| check_aims(writes, &view.catalog));
             match allowed.and_then(|()| check_replication(writes, &view.catalog)) {
                 Ok(()) => {}
                 Err(refusal) if fresh => {
@@ -214,6 +215,21 @@ pub(super) fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) ->
             break;
         } else if !(key.may_write && key.covers(catalog.target(name).map_or(name, |(_, index)| &index.name))) {
             return Err(ErrorKind::Forbidden.because(format!("this API key may not write to [{name}]")));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses all of a request if one of its names no longer leads where its writes were [aimed](Expect::Aimed).
+fn check_aims(writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
+    let mut names = BTreeSet::new();
+    for Write { index: name, expect, .. } in writes {
+        if let Expect::Aimed(id) = *expect
+            && names.insert(name)
+            && !catalog.target(name).is_ok_and(|(target, _)| target.index == id)
+        {
+            let reason = format!("not applied: [{name}] has just come to stand for another index, or for none");
+            return Err(ErrorKind::Unavailable.because(reason));
         }
     }
     Ok(())
@@ -430,7 +446,7 @@ pub(super) fn out_of_time() -> Error {
     ErrorKind::Unavailable.because("not applied: its [timeout] ran out while its documents were being read")
 }
 
-fn deleted(name: &str) -> Error {
+pub(super) fn deleted(name: &str) -> Error {
     ErrorKind::IndexNotFound.because(format!("the index [{name}] was deleted after the request began"))
 }
 
