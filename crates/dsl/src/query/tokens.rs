@@ -29,13 +29,19 @@ pub fn malformed(why: &str) -> Failure {
 }
 
 pub fn cut(mut text: &[char], version: ClusterVersion) -> Result<Vec<Token>> {
+    // In Lucene, others such as a no-break space are part of a word.
+    let is_space = |letter: char| match version >= ClusterVersion::V11 {
+        true => " \t\n\r\u{3000}".contains(letter),
+        false => letter.is_whitespace(),
+    };
+    let ends_a_word = |letter| is_space(letter) || "!():^[]\"{}~/".contains(letter);
     let ends_a_distance = |letter| ends_a_word(letter) || version >= ClusterVersion::V11 && "*?".contains(letter);
     let mut tokens = Vec::new();
     while let Some((&first, rest)) = text.split_first() {
         let whole = std::mem::replace(&mut text, rest);
         tokens.push(match first {
-            _ if first.is_whitespace() => continue,
-            '+' | '-' | '!' if rest.first().is_some_and(|next| next.is_whitespace()) => Token::Word(first.into()),
+            _ if is_space(first) => continue,
+            '+' | '-' | '!' if rest.first().is_some_and(|&next| is_space(next)) => Token::Word(first.into()),
             '+' => Token::Plus,
             '-' | '!' => Token::Not,
             '(' => Token::Open,
@@ -76,10 +82,6 @@ pub fn unescaped(text: &str) -> String {
         }
     }
     String::from_utf16_lossy(&units)
-}
-
-fn ends_a_word(letter: char) -> bool {
-    letter.is_whitespace() || "!():^[]\"{}~/".contains(letter)
 }
 
 fn take_until(text: &mut &[char], ends: impl Fn(char) -> bool) -> Result<String> {
