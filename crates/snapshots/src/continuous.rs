@@ -10,7 +10,7 @@ use crate::follow::source::until_succeeded;
 use crate::format::*;
 use crate::inventory::until_hollow;
 use crate::repository::{Repository, names_in};
-use crate::segments::{self, End, Last, Outcome};
+use crate::segments::{self, End, Last, Occasion, Outcome};
 use crate::store::Store;
 use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
@@ -51,6 +51,8 @@ pub struct Continuous {
     watch: Option<Watch>,
     /// Its base has lost an object, which the older snapshots may have shared.
     needs_new_base: bool,
+    /// The last snapshot and the awaited one, when the files that all segments share were last written.
+    renewed_for: Option<[Option<String>; 2]>,
 }
 
 /// Looks for the objects of the stream's base. In a large store that takes too long for the log to wait.
@@ -112,6 +114,7 @@ impl Job for Continuous {
             next_check,
             watch: None,
             needs_new_base: false,
+            renewed_for: None,
         })
     }
 
@@ -157,7 +160,10 @@ impl Job for Continuous {
         };
         let Progress { epoch, time, last, .. } = *progress;
         let end = End { epoch, time, definitions: progress.definitions.clone(), last };
-        let save = segments::save(step, (&store, &stream), end, self.reader, progress.beacon_after == Some(epoch));
+        let snapshots = Some([progress.base.clone(), progress.awaited.clone()]);
+        let occasion =
+            Occasion { is_for_a_beacon: progress.beacon_after == Some(epoch), renews: self.renewed_for != snapshots };
+        let save = segments::save(step, (&store, &stream), end, self.reader, occasion);
         let saved = tokio::select! {
             biased;
             () = until_succeeded(step, &store) => None,
@@ -171,6 +177,8 @@ impl Job for Continuous {
         };
         match saved {
             Outcome::EndsAt(End { epoch, time, definitions, last }) => {
+                self.renewed_for =
+                    snapshots.filter(|_| last.looked != progress.last.looked).or(self.renewed_for.take());
                 let covered_until = if progress.base.is_some() { last.looked } else { progress.covered_until };
                 *progress = Progress { epoch, time, definitions, last, covered_until, ..progress.clone() };
             }

@@ -35,6 +35,7 @@ mod settings;
 mod store;
 mod supervisor;
 mod timeline;
+mod uploads;
 
 pub use endpoints::Snapshots;
 pub use mappings::{

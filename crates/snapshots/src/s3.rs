@@ -51,6 +51,8 @@ fn is_hidden_failure(method: &Method, is_listing: bool, status: u16, body: &[u8]
         (400, Some(Xml::Error { code })) => code == "RequestTimeout",
         // To a write, the library reports this as a failure, and nothing is gained by waiting.
         (404, _) if method == Method::PUT => false,
+        // This one has no body to say what is missing, so whoever asks goes on to read the file.
+        (404, _) if method == Method::HEAD => false,
         (404, Some(Xml::Error { code })) => is_listing || code != "NoSuchKey",
         (404, _) => true,
         _ => false,
@@ -76,6 +78,7 @@ fn only_a_whole_listing_and_a_missing_key_are_taken_at_their_word() {
         ("GET", 404, error("NoSuchKey"), false),
         ("GET", 404, error("NoSuchBucket"), true),
         ("GET", 404, "no such route".into(), true),
+        ("HEAD", 404, String::new(), false),
         ("PUT", 200, String::new(), false),
         ("PUT", 200, error("SlowDown"), true),
         ("PUT", 400, error("RequestTimeout"), true),

@@ -124,14 +124,23 @@ impl Survey {
     }
 }
 
-/// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`]. A segment that `is_for_a_beacon` is saved even if
-/// nothing has changed.
+/// What a segment must do besides saving changes.
+#[derive(Clone, Copy)]
+pub struct Occasion {
+    /// It is saved even if nothing has changed, and a follower can begin at it.
+    pub is_for_a_beacon: bool,
+    /// The definitions that it shares with earlier segments are written again. So damage to those lasts only until the next
+    /// snapshot, like any other to the log.
+    pub renews: bool,
+}
+
+/// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`].
 pub async fn save(
     step: &Step,
     (store, stream): (&Store, &str),
     end: End,
     reader: u64,
-    is_for_a_beacon: bool,
+    occasion: Occasion,
 ) -> Result<Outcome> {
     let (after, path, folder) = (end.epoch, segment_path(stream, end.epoch), changes_folder(stream, end.epoch));
     let previous = match end.last.after {
@@ -195,7 +204,7 @@ pub async fn save(
     // These go side by side, since each upload takes two round trips to the store.
     let changes = save_changes(step, store, &folder, &survey, after);
     let definitions = async {
-        match known.filter(|_| previous.is_some()) {
+        match known.filter(|_| previous.is_some() && !occasion.renews) {
             Some(object) => Ok(object.clone()),
             None => store.put_text(&format!("changes/{stream}/definitions"), text).await.map(|(object, _)| object),
         }
@@ -212,13 +221,21 @@ pub async fn save(
     let followed = previous.as_ref().and_then(|it| it.for_followers.as_ref());
     let for_followers = async {
         let Some(standing) = &survey.standing else { return Ok(None) };
-        standing.save((step, store, stream), (after, epoch), followed, is_for_a_beacon).await.map(Some)
+        standing
+            .save(
+                (step, store, stream),
+                (after, epoch),
+                followed.filter(|_| !occasion.renews),
+                occasion.is_for_a_beacon,
+            )
+            .await
+            .map(Some)
     };
     let (changes, definitions, replaced, for_followers) =
         try_join4(changes, definitions, replaced, for_followers).await?;
     let is_quiet = is_calm && changes.is_empty();
     let has_news = for_followers.as_ref().is_some_and(|new| {
-        is_for_a_beacon
+        occasion.is_for_a_beacon
             || !new.keys.is_empty()
             || followed.is_some_and(|old| (&old.hash, old.is_last) != (&new.hash, new.is_last))
     });

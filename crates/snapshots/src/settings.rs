@@ -2,6 +2,7 @@
 //! catalog or the environment.
 
 use crate::renewed_keys::RenewedKeys;
+use crate::uploads::{SILENCE, TimedUploads};
 use epochal_model::Epoch;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
@@ -13,8 +14,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For how long a store may say nothing.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A call that has failed is made again for so long, if a client is waiting to hear whether the store works.
 pub const BRIEF_RETRIES: Duration = Duration::from_secs(20);
 /// Likewise if a task would have to give up all that it has done.
@@ -164,11 +163,14 @@ impl S3Client {
         if let Some(connector) = self.http.get() {
             return Ok(connector.clone());
         }
-        let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).http1_only();
-        let builder = builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT);
-        // Plain HTTP must work on a machine that has no certificates.
-        let builder = if self.endpoint.starts_with("http:") { builder.tls_certs_only([]) } else { builder };
-        let client = builder.build()?;
+        let builder = || {
+            let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+            let builder = builder.http1_only().connect_timeout(CONNECT_TIMEOUT);
+            // Plain HTTP must work on a machine that has no certificates.
+            if self.endpoint.starts_with("http:") { builder.tls_certs_only([]) } else { builder }
+        };
+        // That timeout would run for all the time that a request is being sent.
+        let client = TimedUploads::new(builder().build()?, builder().read_timeout(SILENCE).build()?);
         Ok(self.http.get_or_init(|| Connector(HttpClient::new(crate::s3::CheckedClient(client)))).clone())
     }
 }

@@ -94,7 +94,17 @@ impl Store {
 
     /// Any error is a failure. A call to which one is an answer must make it a value.
     async fn call<T>(&self, doing: &str, path: &str, call: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        match tokio::time::timeout(CALL_TIMEOUT, call).await {
+        self.call_within(CALL_TIMEOUT, doing, path, call).await
+    }
+
+    async fn call_within<T>(
+        &self,
+        limit: Duration,
+        doing: &str,
+        path: &str,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        match tokio::time::timeout(limit, call).await {
             Ok(outcome) => outcome.map_err(|error| self.failed(doing, path, &error)),
             Err(_) => Err(self.failed(doing, path, &io::Error::other("the store has taken over two minutes"))),
         }
@@ -138,13 +148,14 @@ impl Store {
     /// Gives false only if it may not replace a file, and there is one.
     async fn upload(&self, path: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
         let (parsed, must_be_new) = (self.path(path)?, mode == PutMode::Create);
+        let limit = CALL_TIMEOUT.max(crate::uploads::SILENCE + crate::uploads::most_for(bytes.len()));
         let upload = async {
             match self.files.put_opts(&parsed, bytes.into(), mode.into()).await {
                 Err(Error::AlreadyExists { .. }) if must_be_new => Ok(false),
                 outcome => outcome.map(|_| true),
             }
         };
-        self.call("writing", path, upload).await
+        self.call_within(limit, "writing", path, upload).await
     }
 
     async fn put(&self, path: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
