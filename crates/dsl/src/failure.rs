@@ -39,6 +39,11 @@ pub enum Excuse {
 }
 
 impl Failure {
+    /// For a part of a search that a cluster of an earlier version does not have.
+    pub(crate) fn needs_vectors(what: &str) -> Failure {
+        Failure::illegal(format!("[{what}] needs cluster version 10, so finish the upgrade first"))
+    }
+
     /// A failure with any status. A very long reason is cut short.
     pub fn new(status: u16, name: &'static str, reason: impl Into<String>) -> Failure {
         let mut reason = reason.into();

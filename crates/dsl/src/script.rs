@@ -110,6 +110,9 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     }
     let source = resolve(source, id, lang, meter)??;
     meter.spend(Runner::idle_bytes(&source, &params))?;
+    if meter.cluster_version < ClusterVersion::V10 && epochal_script::compile(&source)?.compares_vectors() {
+        return Err(Failure::needs_vectors("a function of vectors"));
+    }
     let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
     if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
         return Err(ErrorKind::Script.because("a function of vectors needs a field of type [knn_vector]").into());

@@ -126,7 +126,7 @@ impl<'o> Editor<'o> {
             budget,
             group_rows: GroupRows::new(index),
             documents,
-            vector_fields: VectorFields::of(&index.schema),
+            vector_fields: VectorFields::of(&index.schema, head.cluster_version.0),
             vectors: ChangeWriter::default(),
             revised: Vec::new(),
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),

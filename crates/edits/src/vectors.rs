@@ -17,6 +17,7 @@
 use crate::decision::check_bytes;
 use crate::documents::{ID_LENGTH, Stored, id_length};
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
 use epochal_model::{self as model, Action, Cell, Error, Field, FieldId, Schema, Seq, Target};
 use epochal_source::Analysis;
@@ -34,6 +35,8 @@ const MAX_BYTES_OF_A_VALUE: usize = 17;
 /// For each byte of a whole source that is put together, and of a code that is passed on.
 pub(crate) const SPLICED_BYTE_COST: usize = 4;
 const CODE_BYTE_COST: usize = 8;
+/// Of looking one field up among the others.
+const FIELD_COST: usize = 50;
 
 /// To read and compare so many takes about a millisecond.
 const FULL_BYTES: usize = 1 << 20;
@@ -212,11 +215,37 @@ pub(crate) fn read<'b>(row: Row, blob: &'b mut Vec<u8>) -> &'b [u8] {
 pub(crate) struct VectorFields<'a> {
     schema: &'a Schema,
     fields: Vec<(FieldId, &'a Field)>,
+    /// Set if one pass over a source finds them all, as it does from cluster version 11 where there are several.
+    by_path: Option<Vec<&'a Field>>,
 }
 
 impl<'a> VectorFields<'a> {
-    pub fn of(schema: &'a Schema) -> VectorFields<'a> {
-        VectorFields { schema, fields: schema.iter().filter(|(_, field)| field.vector().is_some()).collect() }
+    pub fn of(schema: &'a Schema, version: ClusterVersion) -> VectorFields<'a> {
+        let fields = Vec::from_iter(schema.iter().filter(|(_, field)| field.vector().is_some()));
+        let by_path = (version >= ClusterVersion::V11 && fields.len() > 1).then(|| {
+            let mut by_path = Vec::from_iter(fields.iter().map(|&(_, field)| field));
+            by_path.sort_unstable_by_key(|field| &field.path);
+            by_path
+        });
+        VectorFields { schema, fields, by_path }
+    }
+
+    /// Gives a way to ask where a source has each field's vectors, once for each. A source can grow when it is read back,
+    /// so what it costs must not multiply by the fields.
+    fn locator(
+        &self,
+        source: &[u8],
+        meter: &CostMeter,
+    ) -> Result<impl FnMut(&Field) -> Result<Vec<Range<usize>>, Error>, Error> {
+        let in_one_pass = |by_path: &Vec<&Field>| {
+            meter.charge(source.len() + FIELD_COST * by_path.len())?;
+            json::locate_each(source, by_path)
+        };
+        let mut all = self.by_path.as_ref().map(in_one_pass).transpose()?;
+        Ok(move |field: &Field| match all.as_mut().zip(self.by_path.as_ref()) {
+            Some((all, by_path)) => Ok(std::mem::take(&mut all[by_path.partition_point(|it| it.path < field.path)])),
+            None => meter.charge(source.len()).and_then(|()| json::locate(source, field)),
+        })
     }
 
     /// Whether an update makes of a lean source just what it would make of the whole, with the same gaps. The old version
@@ -235,12 +264,11 @@ impl<'a> VectorFields<'a> {
     pub fn carry(&self, lean: &[u8], old: &Vectors, meter: &CostMeter) -> Result<Vectors<'static>, Error> {
         let (mut filings, mut bytes) = (Vec::with_capacity(old.filings.len()), lean.len());
         filings.extend_from_slice(&old.filings[..HASH_BYTES]);
-        let mut gaps = Vec::new().into_iter();
+        let (mut gaps, mut locate) = (Vec::new().into_iter(), self.locator(lean, meter)?);
         for filing in old.filings() {
             let field = self.schema.field(filing.field);
             if gaps.len() == 0 {
-                meter.charge(lean.len())?;
-                gaps = json::locate(lean, field)?.into_iter();
+                gaps = locate(field)?.into_iter();
             }
             meter.charge(CODE_BYTE_COST * filing.code.len())?;
             let gap = gaps.next().filter(|gap| lean[gap.clone()] == *GAP.as_bytes());
@@ -261,9 +289,9 @@ impl<'a> VectorFields<'a> {
         meter: &CostMeter,
     ) -> Result<Option<(Vec<u8>, Vectors<'static>)>, Error> {
         let (mut found, mut stored) = (Vec::<(FieldId, Range<usize>, Vec<f32>)>::new(), Vec::new());
+        let mut locate = self.locator(whole, meter)?;
         for &(id, field) in &self.fields {
-            meter.charge(whole.len())?;
-            let spans = json::locate(whole, field)?;
+            let spans = locate(field)?;
             json::check_count(self.schema, id, spans.len())?;
             for span in spans {
                 let vector = json::read(&whole[span.clone()], field, meter)?;

@@ -24,7 +24,7 @@ impl Gateway {
 
     /// The same without a majority, so they may lag just after an upgrade.
     pub fn known_analysis_rules(&self) -> AnalysisRules {
-        AnalysisRules::at(self.0.coordinator.roster().cluster_version)
+        AnalysisRules::at(self.known_cluster_version())
     }
 }
 

@@ -82,8 +82,8 @@ impl Field {
         matches!(self.variety(), Some(Variety::WordPrefixes(..)))
     }
 
-    /// Whether it holds prefixes of either kind, whose positions no row has.
-    pub fn lacks_positions(&self) -> bool {
+    /// Whether it holds prefixes of either kind. No row has their positions.
+    pub fn is_of_any_prefixes(&self) -> bool {
         self.is_of_prefixes() || self.is_of_word_prefixes()
     }
 

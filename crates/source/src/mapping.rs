@@ -63,11 +63,8 @@ pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schem
 
 /// Reads a request to add to the mapping of an index that has this one.
 pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
-    let Schema { mut fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, options, .. } =
-        parse_mapping_into(emptied(schema), mappings)?;
-    // A field that was copied from an older index has no prefixes, and its documents would be missing from them.
-    let lacks_prefixes = |name: &str| schema.find(name).is_some_and(|(_, known)| schema.prefix_field(known).is_none());
-    fields.retain(|field| !(field.is_of_prefixes() && field.search_box().is_some_and(lacks_prefixes)));
+    let Schema { fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, options, .. } =
+        parse_beside(Some(schema), emptied(schema), mappings)?;
     let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
     Ok(MappingChange {
         fields,
@@ -120,13 +117,18 @@ pub(crate) fn emptied(schema: &Schema) -> Schema {
 }
 
 /// Reads a mapping into a schema that has only its analyzers and its settings.
-pub fn parse_mapping_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
+pub fn parse_mapping_into(schema: Schema, mappings: &Json) -> Result<Schema, Error> {
+    parse_beside(None, schema, mappings)
+}
+
+/// The same, for a change to the mapping that is `known`, if any.
+fn parse_beside(known: Option<&Schema>, mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
     let mut obstacles = Obstacles::default();
     for (parameter, value) in as_object(mappings, "mappings")? {
         obstacles.note(read_root_parameter(&mut schema, parameter, value))?;
     }
     if let Some(properties) = mappings.get("properties") {
-        add_each(&mut schema, "", properties, &mut obstacles)?;
+        add_each(&mut schema, known, "", properties, &mut obstacles)?;
     }
     obstacles.finish().map(|()| schema)
 }
@@ -220,10 +222,16 @@ fn parse_dynamic(value: &Json) -> Result<UnknownFields, Error> {
 /// `prefix` is empty, or an object's path and a dot.
 pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Json) -> Result<(), Error> {
     let mut obstacles = Obstacles::default();
-    add_each(schema, prefix, properties, &mut obstacles).and_then(|()| obstacles.finish())
+    add_each(schema, None, prefix, properties, &mut obstacles).and_then(|()| obstacles.finish())
 }
 
-fn add_each(schema: &mut Schema, prefix: &str, properties: &Json, obstacles: &mut Obstacles) -> Result<(), Error> {
+fn add_each(
+    schema: &mut Schema,
+    known: Option<&Schema>,
+    prefix: &str,
+    properties: &Json,
+    obstacles: &mut Obstacles,
+) -> Result<(), Error> {
     // PHP writes an empty object so.
     if properties.as_array().is_some_and(Vec::is_empty) {
         return Ok(());
@@ -231,15 +239,20 @@ fn add_each(schema: &mut Schema, prefix: &str, properties: &Json, obstacles: &mu
     let properties = obstacles.note(as_object(properties, &format!("{prefix}properties")))?;
     for (key, definition) in properties.into_iter().flatten() {
         let name = format!("{prefix}{}", field_name(key));
-        if let Some(Some(inside)) = obstacles.note(add_property(schema, &name, definition))? {
-            add_each(schema, &format!("{name}."), inside, obstacles)?;
+        if let Some(Some(inside)) = obstacles.note(add_property(schema, known, &name, definition))? {
+            add_each(schema, known, &format!("{name}."), inside, obstacles)?;
         }
     }
     Ok(())
 }
 
 /// Gives the properties that are yet to be added inside it.
-fn add_property<'a>(schema: &mut Schema, name: &str, definition: &'a Json) -> Result<Option<&'a Json>, Error> {
+fn add_property<'a>(
+    schema: &mut Schema,
+    known: Option<&Schema>,
+    name: &str,
+    definition: &'a Json,
+) -> Result<Option<&'a Json>, Error> {
     check_name(name)?;
     for (dot, _) in name.match_indices('.') {
         add_object(schema, &name[..dot])?;
@@ -247,7 +260,7 @@ fn add_property<'a>(schema: &mut Schema, name: &str, definition: &'a Json) -> Re
     let definition = as_object(definition, name)?;
     match definition.get("type") {
         Some(kind) if kind == FLAT => add_flat_object(schema, name, definition)?,
-        Some(kind) if kind != "object" && kind != NESTED => add_field(schema, name, name, definition)?,
+        Some(kind) if kind != "object" && kind != NESTED => add_field(schema, known, name, name, definition)?,
         _ if definition.get("enabled").is_some_and(|it| show(it) == "false") => {
             add_disabled_object(schema, name, definition)?
         }
@@ -317,7 +330,13 @@ fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Resu
     Ok(())
 }
 
-fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -> Result<(), Error> {
+fn add_field(
+    schema: &mut Schema,
+    known: Option<&Schema>,
+    name: &str,
+    path: &str,
+    definition: &Object,
+) -> Result<(), Error> {
     let given = definition.get("type").ok_or_else(|| invalid(format!("no type specified for field [{name}]")))?;
     let types = || {
         let plain = KINDS
@@ -397,7 +416,12 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
     }
     field.options.sort_unstable();
     field.options.dedup();
-    let generated = varieties::generated(schema, &field);
+    let mut generated = varieties::generated(schema, &field);
+    // A field that was made without one for its prefixes never gets that, since its documents would be missing from it.
+    if let Some(known) = known.filter(|known| !generated.is_empty() && known.find(name).is_some()) {
+        generated
+            .retain(|it| !it.is_of_any_prefixes() || known.find(&it.name).is_some_and(|it| it.1.is_of_any_prefixes()));
+    }
     for field in [field].into_iter().chain(generated) {
         schema.check_room(&field.name)?;
         schema.fields.push(field);
@@ -409,7 +433,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
                 return Err(invalid(format!("multi-field [{}] of [{name}] needs a name without dots", excerpt(key))));
             }
             let name = format!("{name}.{key}");
-            add_field(schema, &name, path, as_object(definition, &name)?)?;
+            add_field(schema, known, &name, path, as_object(definition, &name)?)?;
         }
     }
     Ok(())

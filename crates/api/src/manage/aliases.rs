@@ -182,6 +182,7 @@ async fn check_filters(request: &Request<'_>, changes: &[AliasChange]) -> Result
         AliasChange::Add(indexes, alias) if alias.filter.0.is_some() => Some((indexes, Pattern::new(indexes), alias)),
         _ => None,
     }));
+    super::versions::check_aliases(request, Vec::from_iter(filtered.iter().map(|&(.., alias)| alias))).await?;
     // A field that was mapped after its alias may be at odds with the filter, and a restore must take that.
     if filtered.is_empty() || request.is_restoring() {
         return Ok(());

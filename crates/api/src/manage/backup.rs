@@ -170,7 +170,11 @@ pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
         let api = if template.kind == TemplateKind::Legacy { "_template" } else { "_index_template" };
         let definition = epochal_dsl::numerals::read(&template.definition).expect("a gateway wrote it as JSON");
         let definition = super::templates::with_whole_aliases(template, definition);
-        let rules = if template.schema.analyzers.rules() == Some(AnalysisRules::V7) { 7 } else { 8 };
+        let rules = match template.schema.analyzers.rules() {
+            Some(AnalysisRules::V7) => 7,
+            Some(AnalysisRules::V11) => 11,
+            None | Some(AnalysisRules::V8 | AnalysisRules::V10) => 8,
+        };
         let has_routing =
             ["/mappings/_routing", "/template/mappings/_routing"].iter().any(|it| definition.pointer(it).is_some());
         let mut saved = json!({"api": api, "name": template.name, "definition": definition, "analysis_rules": rules});

@@ -28,7 +28,7 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
         body = inner;
     }
     let mut settings = flatten("settings", body)?;
-    super::vectors::check_version(&request, &settings, None).await?;
+    super::versions::check_settings(&request, &settings).await?;
     // Libraries send what differs from what they asked for, as it does if they asked for one shard.
     let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
     let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;

@@ -26,7 +26,7 @@ pub struct Draft {
     /// It is from a template that was stored before routings, `index_prefixes` and `index_options` were read, and that
     /// would be refused with them.
     pub is_from_old_template: bool,
-    /// Those that its template's analyzers were defined under.
+    /// Those that its template is read by.
     pub rules: Option<AnalysisRules>,
     /// The index that it is a copy of, whose faults an earlier release may have taken.
     pub original: Option<std::sync::Arc<epochal_model::Index>>,
@@ -126,8 +126,7 @@ impl Draft {
         if is_restored && inherited.is_none() || settings.contains_key(settings::ANALYSIS_RULES) {
             rules = settings::restored_rules(settings.remove(settings::ANALYSIS_RULES), rules)?;
         } else {
-            // Only the patterns of the first rules would mean something else today.
-            rules = inherited.filter(|&it| it == AnalysisRules::V7).unwrap_or(rules);
+            rules = inherited.unwrap_or(rules);
         }
         let is_closed = is_restored && settings.remove(Schema::CLOSED).is_some();
         let mut obstacles = Obstacles::default();

@@ -53,7 +53,8 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.finish()?;
     let terms = request.terms()?;
     draft.is_restored = request.is_restoring();
-    super::vectors::check_version(&request, &draft.settings, draft.mappings.as_ref()).await?;
+    super::versions::check_draft(&request, &draft).await?;
+    super::versions::check_aliases(&request, fill.as_ref().map_or(&[][..], |fill| &fill.aliases)).await?;
     if !draft.is_restored {
         request.check_from_version_10(draft.check_as_new()).await?;
     }
@@ -133,6 +134,7 @@ async fn define_like(
     let draft_of = |json| Draft::take(&mut Object::new("create index", json)?);
     let (mut draft, mut like) = (draft_of(differences.unwrap_or_else(|| json!({})))?, draft_of(like)?);
     request.check_from_version_10(draft.check_as_new()).await?;
+    super::versions::check_draft(request, &draft).await?;
     like.settings.remove(settings::ANALYSIS_RULES);
     like.give_way_to(&mut draft)?;
     draft.fill_from(like, TemplateKind::Composable)?;
@@ -161,7 +163,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let is_restoring = request.is_restoring();
-    super::vectors::check_version(&request, &Default::default(), Some(as_sent)).await?;
+    super::versions::check_mappings(&request, as_sent).await?;
     if !is_restoring {
         request.check_from_version_10(idle_options::check(as_sent)).await?;
     }

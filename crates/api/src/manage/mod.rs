@@ -16,4 +16,4 @@ pub mod pipelines;
 pub mod scripts;
 pub mod settings;
 pub mod templates;
-mod vectors;
+mod versions;

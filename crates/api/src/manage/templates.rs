@@ -58,14 +58,20 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
     request.params.ignore(&["cause", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
 
-    super::vectors::check_version(request, &draft.settings, draft.mappings.as_ref()).await?;
-    let rules = request.analysis_rules().await?;
+    super::versions::check_draft(request, &draft).await?;
+    let mut rules = request.analysis_rules().await?;
     let mut ignores_routing = false;
     if request.is_restoring() {
         // A release that saved no rules kept no `_routing` either.
         ignores_routing =
             request.headers.contains_key(IGNORES_ROUTING_HEADER) || !request.headers.contains_key(SAVED_RULES_HEADER);
-        if let Some(saved) = request.headers.get(SAVED_RULES_HEADER) {
+        let saved = request.headers.get(SAVED_RULES_HEADER).map(|it| String::from_utf8_lossy(it.as_bytes()));
+        rules = match saved.as_deref() {
+            // Release 0.10 saved its own rules as those of version 8.
+            None | Some("7" | "8") => rules.min(AnalysisRules::V10),
+            Some(version) => settings::restored_rules(Some(version.into()), rules)?,
+        };
+        if let Some(saved) = saved {
             draft.rules = Some(if saved == "7" { AnalysisRules::V7 } else { rules });
         } else if let Some(present) = fitting(request, kind, name).await?.pop() {
             keep_what_was_not_saved(&mut draft, &draft_of(request, &present)?);
@@ -102,16 +108,26 @@ fn keep_what_was_not_saved(saved: &mut Draft, present: &Draft) {
     }
 }
 
-/// A template is kept as it was sent, so only a refusal can tell that it is from an older build. This has it read in the
-/// newest way that takes it.
-fn as_it_was_taken(draft: Draft, copies: usize, rules: AnalysisRules) -> Draft {
+/// A template is kept as it was sent, and earlier releases did not record all that they read it by. This has it read in the
+/// newest way that takes it. Each of the earlier rules is tried before any option is dropped, since later ones make more fields.
+fn as_it_was_taken(draft: Draft, copies: usize, newest: AnalysisRules) -> Draft {
+    // Only the patterns of the first rules would mean something else under later ones.
+    let all_rules = match draft.rules {
+        Some(AnalysisRules::V7) => vec![AnalysisRules::V7],
+        _ => vec![newest, newest.min(AnalysisRules::V10), AnalysisRules::V8],
+    };
     let ways = [(false, false), (false, true), (true, false), (true, true)];
-    let mut drafts = ways.into_iter().map(|(is_from_old_template, is_restored)| Draft {
-        is_from_old_template,
-        is_restored,
-        ..draft.clone()
-    });
-    drafts.find(|it| it.clone().finish(copies, rules, &Warnings::default()).is_ok()).unwrap_or(draft)
+    let mut drafts = ways.into_iter().flat_map(|way| all_rules.iter().map(move |&rules| (way, rules))).map(
+        |((is_from_old_template, is_restored), rules)| Draft {
+            is_from_old_template,
+            is_restored,
+            // A backup that names no rules is of the first.
+            rules: (draft.rules.is_some() || !is_restored).then_some(rules),
+            ..draft.clone()
+        },
+    );
+    let is_taken = |it: &Draft| it.clone().finish(copies, newest, &Warnings::default()).is_ok();
+    drafts.find(is_taken).unwrap_or_else(|| Draft { rules: Some(all_rules[0]), ..draft.clone() })
 }
 
 fn take_composable(body: &mut Object, shown: &mut Json) -> Result<(u64, Draft)> {

@@ -188,6 +188,9 @@ impl<'a> Compiler<'a> {
             "rank_feature" => self.with_options(Object::new("rank_feature", body)?, Self::rank_feature),
             "distance_feature" => self.with_options(Object::new("distance_feature", body)?, Self::distance_feature),
             "more_like_this" => self.with_options(Object::new("more_like_this", body)?, Self::more_like_this),
+            "knn" | "hybrid" if self.meter.cluster_version < epochal_compat::ClusterVersion::V10 => {
+                Err(Failure::needs_vectors(&kind))
+            }
             "knn" => self.on_field("knn", None, body, Self::knn),
             "hybrid" => Err(Failure::illegal("a [hybrid] must be the whole [query] of a search")),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),

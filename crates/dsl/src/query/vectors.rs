@@ -65,7 +65,9 @@ impl Compiler<'_> {
         }
         let mut script = Object::new("script", script.clone())?;
         script.take("lang");
-        if script.read("source", json::string)?.as_deref() != Some("knn_score") {
+        if self.meter.cluster_version < epochal_compat::ClusterVersion::V10 {
+            return Err(Failure::needs_vectors("knn_score"));
+        } else if script.read("source", json::string)?.as_deref() != Some("knn_score") {
             return Err(Failure::illegal("the only script in the language [knn] is [knn_score]"));
         }
         let mut params = Object::new("params", script.require("params")?)?;

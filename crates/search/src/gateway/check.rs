@@ -68,7 +68,7 @@ impl Check {
         stretches: &[Stretch],
         slop: u32,
     ) -> Result<Check, Error> {
-        let may_have_positions = !field(searcher.index, id)?.lacks_positions();
+        let may_have_positions = !field(searcher.index, id)?.is_of_any_prefixes();
         let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };

@@ -19,7 +19,7 @@ impl<G: Groups> Searcher<'_, G> {
             Query::LoosePhrase(loose) => (loose.field, stretches_of(loose), loose.slop),
             _ => unreachable!("no other query is a phrase"),
         };
-        let lacks_positions = field(self.index, id)?.lacks_positions();
+        let lacks_positions = field(self.index, id)?.is_of_any_prefixes();
         if self.is_nested(id) || lacks_positions {
             return self.check_or_defer(query, setting).await;
         }

@@ -39,6 +39,40 @@ pub fn locate(source: &[u8], field: &Field) -> Result<Vec<Range<usize>>, Error> 
     Ok(found)
 }
 
+/// The same for each of some fields, in one pass. They are in the order of their paths.
+pub fn locate_each(source: &[u8], fields: &[&Field]) -> Result<Vec<Vec<Range<usize>>>, Error> {
+    /// The paths of the fields are alike in their first `depth` bytes, which lead to the cursor.
+    fn find(
+        cursor: &mut Cursor,
+        depth: usize,
+        fields: &[&Field],
+        found: &mut [Vec<Range<usize>>],
+    ) -> Result<(), Error> {
+        match cursor.shape() {
+            Shape::Scalar => cursor.scalar().map(drop),
+            Shape::Array => cursor.array(|cursor| find(cursor, depth, fields, found)),
+            Shape::Object => cursor.object(|cursor, key| {
+                let key = key.decode();
+                let name = crate::field_name(&key);
+                let from = |text: &str| fields.partition_point(|field| &field.path[depth..] < text);
+                // A slash is the next character after a dot.
+                let (own, inside) = (from(name), from(&format!("{name}."))..from(&format!("{name}/")));
+                if !inside.is_empty() {
+                    return find(cursor, depth + name.len() + 1, &fields[inside.clone()], &mut found[inside]);
+                }
+                let (start, value) = (cursor.position(), cursor.skip_stored()?);
+                if fields.get(own).is_some_and(|field| &field.path[depth..] == name) && value != "null" {
+                    found[own].push(start..start + value.len());
+                }
+                Ok(())
+            }),
+        }
+    }
+    let mut found = vec![Vec::new(); fields.len()];
+    find(&mut Cursor::at_object(source)?, 0, fields, &mut found)?;
+    Ok(found)
+}
+
 /// Refuses a document that has so many vectors in a field, unless it may.
 pub fn check_count(schema: &Schema, id: FieldId, vectors: usize) -> Result<(), Error> {
     let reason = match vectors {
@@ -149,4 +183,17 @@ fn the_quick_parser_takes_only_what_json_does_and_reads_it_alike() {
         assert_eq!(serde_json::from_str::<Vec<f32>>(&json).ok(), Some(quick), "{json}");
     }
     assert_eq!(parse_numbers("[-0.25, 10,3e-2]", 3), Some(vec![-0.25, 10.0, 0.03]));
+}
+
+#[test]
+fn one_pass_finds_what_a_pass_for_each_field_does() {
+    let paths = ["a-b", "a.b", "a.c.d", "ab", "z"];
+    let fields = paths.map(|path| Field::new(path, epochal_model::FieldKind::Keyword));
+    for source in [
+        r#"{"z": [1], "a": [{"b": [2], "c.d": [3]}, {"b": null, "c.": {"d": [4], "e": [5]}}], "a-b": [6], "a.b": [7]}"#,
+        r#"{"a": 1, "ab.": [1], "b": {"z": [2]}, "a.c": [[{"d": [3]}]], "": 4}"#,
+    ] {
+        let each = fields.each_ref().map(|field| locate(source.as_bytes(), field).unwrap());
+        assert_eq!(locate_each(source.as_bytes(), &fields.each_ref()).unwrap(), each);
+    }
 }
