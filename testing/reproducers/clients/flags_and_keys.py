@@ -1,0 +1,1 @@
+../shared/flags_and_keys.py

@@ -1,0 +1,1 @@
+../shared/writes_and_tasks.py
