@@ -79,7 +79,7 @@ impl Bookmark {
     /// Makes a key fit for a write that follows this bookmark of a request.
     pub fn bind(&self, request: IdempotencyKey, key: IdempotencyKey) -> IdempotencyKey {
         let life = KeyLife::OfStep { request: request.with_body(), began: self.began, step: self.step };
-        IdempotencyKey { life: Since(life), application: request.application, ..key }
+        IdempotencyKey { life: Since(life), application: request.application, owner: request.owner, ..key }
     }
 }
 

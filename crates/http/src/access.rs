@@ -161,7 +161,7 @@ impl Keys {
                 return Err(format!("the application of line {number} has the same hash as another; rename it"));
             }
             let key = KeyId(keys.len());
-            let owner = owner_of(digest);
+            let owner = ApiKey::owner_of(digest);
             let caller = keys.entry(digest).or_insert(Caller { key, right, owner, application });
             if caller.application != application {
                 return Err(format!("the key of line {number} is also listed for another application"));
@@ -217,10 +217,6 @@ pub(crate) fn unknown() -> Failure {
 }
 
 /// See [`Caller::owner`].
-pub(crate) fn owner_of(digest: [u8; 32]) -> u64 {
-    u64::from_le_bytes(*Sha256::digest(digest).first_chunk().expect("a digest has 32 bytes"))
-}
-
 /// One line of a list of keys.
 struct Entry<'a> {
     right: Right,

@@ -76,7 +76,7 @@ pub async fn identify(
     let Some(key) = gateway.keys(timeout).await?.get(name).filter(|key| key.digest == digest).cloned() else {
         return Ok(None);
     };
-    let owner = crate::access::owner_of(digest);
+    let owner = ApiKey::owner_of(digest);
     let right = if key.may_write { Right::Write } else { Right::Read };
     let share = KeyId(first_share + owner as usize % SHARES);
     let caller = Caller { key: share, right, owner, application: key.application_number() };

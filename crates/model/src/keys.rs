@@ -2,6 +2,7 @@
 use crate::{Application, Pattern};
 use epochal_compat::Since;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// A key that reads, and perhaps writes, documents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,11 @@ impl ApiKey {
     /// What stands for its application.
     pub fn application_number(&self) -> Application {
         self.renumbered.0.unwrap_or_else(|| Application::named(&self.application))
+    }
+
+    /// What stands for the API key with this digest, of any kind, in an [`IdempotencyKey`](crate::IdempotencyKey).
+    pub fn owner_of(digest: [u8; 32]) -> u64 {
+        u64::from_le_bytes(*Sha256::digest(digest).first_chunk().expect("a digest has 32 bytes"))
     }
 
     /// Whether anything is hidden from it.

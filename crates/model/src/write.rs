@@ -299,7 +299,7 @@ pub struct IdempotencyKey {
     /// A hash of what the request asks for.
     pub body: u64,
     /// Stands for the API key that it came with, or is 0 without one. `None` in the oldest receipts.
-    /// It says whose room a receipt takes up, and no more.
+    /// It says whose room a receipt takes up, and with which key a job ends.
     pub owner: Since<7, Option<u64>>,
     /// Which of its earlier uses count.
     pub life: Since<7, KeyLife>,

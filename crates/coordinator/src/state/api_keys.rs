@@ -1,9 +1,11 @@
 //! The API keys that are added while the cluster runs, and how their applications are kept apart from all others.
+//!
+//! The jobs of a key end with it. They are cancelled in the epoch that revokes or replaces it, and no later batch of theirs is sealed.
 
 use super::{KEY_TTL, State};
 use crate::proposal::Outcome;
-use epochal_compat::Since;
-use epochal_model::{ApiKey, Application, Error, ErrorKind, LogTime};
+use epochal_compat::{ClusterVersion, Since};
+use epochal_model::{ApiKey, Application, Error, ErrorKind, IdempotencyKey, LogTime};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -58,6 +60,8 @@ impl AddedApplications {
 impl State {
     pub(super) fn change_key(&mut self, name: String, key: Option<Arc<ApiKey>>) -> Result<Outcome, Error> {
         let mut keys = BTreeMap::clone(&self.catalog.keys.0);
+        let ended =
+            keys.get(&name).map(|old| old.digest).filter(|&old| key.as_ref().is_none_or(|new| new.digest != old));
         match key {
             Some(key) => _ = keys.insert(name, key),
             None if keys.remove(&name).is_some() => {}
@@ -68,7 +72,18 @@ impl State {
             return Err(ErrorKind::IllegalArgument.because(format!("all API keys together are limited to {most} MB")));
         }
         self.set_keys(keys);
+        if let Some(digest) = ended.filter(|_| self.roster.cluster_version >= ClusterVersion::V11) {
+            let (now, has_job) = (self.time(), self.owners_of_jobs());
+            self.revoked.0.retain(|owner, forgotten| now <= *forgotten || has_job.contains(owner));
+            self.revoked.0.insert(ApiKey::owner_of(digest), now + AFTERLIFE);
+            self.cancel_jobs_of(ApiKey::owner_of(digest));
+        }
         Ok(Outcome::Done)
+    }
+
+    /// Whether a request came with an API key that has since been revoked or replaced.
+    pub(super) fn is_revoked(&self, key: IdempotencyKey) -> bool {
+        key.owner.0.is_some_and(|owner| self.revoked.0.contains_key(&owner))
     }
 
     pub(super) fn set_keys(&mut self, mut keys: BTreeMap<String, Arc<ApiKey>>) {

@@ -12,7 +12,7 @@ use crate::proposal::{Bookmark, Intent, Outcome};
 use epochal_compat::Since;
 use epochal_model::{AliasChange, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// One application may have half of the places and of the bytes that are free.
@@ -189,6 +189,17 @@ impl State {
         self.state_of_job(Some(id), bookmark, false)
     }
 
+    /// The API keys that began those which are running.
+    pub(super) fn owners_of_jobs(&self) -> BTreeSet<u64> {
+        self.jobs.0.running.values().filter_map(|job| job.key.owner.0).collect()
+    }
+
+    pub(super) fn cancel_jobs_of(&mut self, owner: u64) {
+        for job in self.jobs.0.running.values_mut().filter(|job| job.key.owner.0 == Some(owner)) {
+            job.info.is_cancelled = true;
+        }
+    }
+
     /// A job's bookmark and pin last for as long as it does, even while no gateway runs it.
     pub(super) fn prolong_jobs(&mut self) {
         for key in Vec::from_iter(self.jobs.0.running.values().map(|job| job.key)) {
@@ -320,7 +331,7 @@ impl State {
         self.jobs.0.last += 1;
         let id = JobId(self.jobs.0.last);
         let (age, progress) = Default::default();
-        let (is_cancelled, run, answer) = (false, Some(run), None);
+        let (is_cancelled, run, answer) = (self.is_revoked(key), Some(run), None);
         let info =
             JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer, effect: None };
         let job = Job {

@@ -113,6 +113,8 @@ pub(crate) struct State {
     fill_deadlines: Since<8, BTreeMap<u64, LogTime>>,
     jobs: Since<8, Jobs>,
     volumes: Since<8, Volumes>,
+    /// What stands for each API key that has lately been revoked or replaced, and when that may be forgotten.
+    revoked: Since<11, BTreeMap<u64, LogTime>>,
     /// For the pins that do not keep every deleted index of their epoch, those that they do.
     kept_by_pins: Since<9, BTreeMap<Pin, Vec<IndexId>>>,
     revisions: Since<9, Option<revisions::Revisions>>,

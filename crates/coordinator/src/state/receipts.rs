@@ -75,7 +75,10 @@ impl State {
         if receipt.batches.is_empty() && pin.is_some_and(|pin| !self.pin_deadlines.contains_key(&pin)) {
             return Some(Repeat::Refused(ErrorKind::PinMissing.because("the request's point in time has expired")));
         }
-        let &(body, first) = receipt.batches.get(&key.key)?;
+        let Some(&(body, first)) = receipt.batches.get(&key.key) else {
+            let reason = "the API key that this request came with has been revoked";
+            return self.is_revoked(key).then(|| Repeat::Refused(ErrorKind::Forbidden.because(reason)));
+        };
         Some(if body == key.body { Repeat::Of(first, key.application) } else { Repeat::Refused(reused()) })
     }
 
