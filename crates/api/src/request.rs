@@ -51,6 +51,7 @@ pub fn meter_of(reader: &Reader) -> Meter<'_> {
         cluster_version: reader.cluster_version(),
         lookups: None,
         hides_documents: reader.has_key_with_filter(),
+        hides_fields: reader.has_limited_key(),
     }
 }
 

@@ -40,7 +40,9 @@ pub fn check_filter_fits(alias: &Alias, schema: &Schema, meter: Meter) -> Result
 /// A query for what any of some filters matches.
 pub(crate) fn compile(reader: &Reader, index: &Index, filters: &[&str]) -> Result<Query> {
     // An admin has written these.
-    let meter = Meter { hides_documents: false, ..meter_of(reader) };
+    let meter = Meter { hides_documents: false, hides_fields: false, ..meter_of(reader) };
+    let unmasked = reader.unmasked(index);
+    let index = unmasked.as_deref().unwrap_or(index);
     let filters = filters.iter().map(|filter| json::parse_search(filter.as_bytes(), meter)).collect::<Result<_>>()?;
     let mut should = query::compile_filters(&index.schema, None, filters, meter)?;
     Ok(if should.len() == 1 {

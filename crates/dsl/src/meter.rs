@@ -25,6 +25,8 @@ pub struct Meter<'a> {
     pub stored_scripts: Option<&'a epochal_model::StoredScripts>,
     /// Whether the query is from a client that may not see all documents.
     pub hides_documents: bool,
+    /// Likewise the fields that a mapping leaves out of `_source`.
+    pub hides_fields: bool,
 }
 
 impl<'a> Meter<'a> {
@@ -39,6 +41,7 @@ impl<'a> Meter<'a> {
             lookups: None,
             stored_scripts: None,
             hides_documents: false,
+            hides_fields: false,
         }
     }
 

@@ -113,7 +113,10 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     if meter.cluster_version < ClusterVersion::V10 && epochal_script::compile(&source)?.compares_vectors() {
         return Err(Failure::needs_vectors("a function of vectors"));
     }
-    let script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
+    let mut script = epochal_script::bind(&source, params, variables, schema, WallTime(meter.now()))?;
+    if meter.hides_fields && script.fields.iter().any(|field| field.is_vector.0) {
+        keep_from_vectors_left_out(&mut script, schema)?;
+    }
     if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
         return Err(ErrorKind::Script.because("a function of vectors needs a field of type [knn_vector]").into());
     }
@@ -124,6 +127,18 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     }
     meter.spend(script.fields.iter().map(|field| 4 * (size_of_val(field) + field.name.len())).sum())?;
     Ok(script.into())
+}
+
+/// A script could give all of a vector's values, which no sort or aggregation does.
+fn keep_from_vectors_left_out(script: &mut SearchScript, schema: &Schema) -> Result<()> {
+    let left_out = epochal_source::fields_left_out(schema);
+    script.fields.retain(|field| !field.is_vector.0 || left_out.binary_search(&field.id).is_err());
+    if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
+        let reason =
+            "a [script] of this API key cannot read a vector that is left out of [_source]; use a [knn] or [knn_score]";
+        return Err(ErrorKind::Forbidden.because(reason).into());
+    }
+    Ok(())
 }
 
 /// One that the engine is to run.

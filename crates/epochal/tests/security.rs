@@ -1,5 +1,7 @@
 //! Closed by default: real processes, and those who try to get in without the right key or certificate.
 
+mod leaks;
+
 use crate::harness::{Client, Cluster, Ports, epochal, stdout, wait_until};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};

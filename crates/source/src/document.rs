@@ -253,16 +253,13 @@ pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
     found
 }
 
-/// The same for any fields, but with dates in milliseconds. `is_wanted` has an entry for each of the schema's.
+/// The same for any fields, but with dates in milliseconds. A vector is one value. `is_wanted` has an entry for each of the schema's.
 pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json {
     let mut found = serde_json::Map::new();
     let collect = |FieldId(place), field: &Field, text: &str| {
-        if is_wanted[usize::from(place)] && field.vector().is_some() {
-            found.extend(text.parse().ok().filter(Json::is_array).map(|values| (field.name.clone(), values)));
-            return Ok(());
-        }
         let value = match field.kind {
             _ if !is_wanted[usize::from(place)] => None,
+            _ if field.vector().is_some() => text.parse().ok().filter(Json::is_array),
             _ if field.variety().is_some_and(Variety::is_generated) => None,
             _ if field.variety().is_some_and(Variety::is_structured) => text.parse().ok(),
             _ if field.variety() == Some(Variety::Ip) => {

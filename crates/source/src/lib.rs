@@ -80,7 +80,7 @@ pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nes
 pub use numbers::{Numbers, new_numbers};
 pub use obstacles::Obstacles;
 pub use omissions::check_omissions;
-pub use projection::{Projection, hide_source};
+pub use projection::{Projection, fields_left_out, hide_source};
 pub use structured::{Completion, GAP, completion_keys, completions, context_term, contexts_of};
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,

@@ -73,6 +73,8 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, descri
     let found = index.schema.find(&name).filter(|(_, field)| field.variety() == Some(Variety::Completion));
     let unfit = || Failure::illegal(format!("Field [{name}] is not a completion suggest field")).in_search_phase();
     let (id, field) = found.ok_or_else(unfit)?;
+    let of_contexts = contexts_of(field).filter_map(|(_, path)| Some(index.schema.find(path?)?.0));
+    of_contexts.chain([id]).try_for_each(|id| corpus.reader.require_shown(index, id))?;
     let analyzer = analyzer_in(&index.schema, &mut options, "analyzer")?;
     let analyzer = analyzer.unwrap_or(Analyzer::of_searches(&index.schema, field));
     let keys = completion_keys(field, analyzer, text, &CostMeter::new(MAX_SEARCH_COST / 16))?;

@@ -122,14 +122,16 @@ impl Corpus<'_> {
 }
 
 /// Takes the `field` of a suggester that corrects words.
-fn field_of_words(schema: &Schema, options: &mut Object) -> Result<FieldId> {
+fn field_of_words(Corpus { reader, index, .. }: Corpus, options: &mut Object) -> Result<FieldId> {
     let name = json::string("field", options.require("field")?)?;
-    let found = schema.find(&name).filter(|(_, field)| {
+    let found = index.schema.find(&name).filter(|(_, field)| {
         field.indexed && !field.flat && matches!(field.kind, FieldKind::Text | FieldKind::Keyword)
     });
-    found.map(|(id, _)| id).ok_or_else(|| {
+    let (id, _) = found.ok_or_else(|| {
         Failure::illegal(format!("no mapping found for field [{name}] as an indexed text or keyword")).in_search_phase()
-    })
+    })?;
+    reader.require_shown(index, id)?;
+    Ok(id)
 }
 
 /// Takes an option that names an analyzer.

@@ -11,7 +11,7 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::query::compile_filter;
 use epochal_gateway::Frequency::{OfDocuments, OfOccurrences};
-use epochal_model::{FieldId, Schema};
+use epochal_model::FieldId;
 use epochal_source::Analyzer;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde_json::{Map, Value as Json, json};
@@ -100,7 +100,7 @@ struct Counts {
 }
 
 pub async fn suggest(corpus: Corpus<'_>, options: Object, text: &str, words_left: &mut usize) -> Result<Vec<u8>> {
-    let suggester = Suggester::parse(&corpus.index.schema, options)?;
+    let suggester = Suggester::parse(corpus, options)?;
     let typed = suggester.words(corpus, text)?;
     let lookups = typed.iter().map(|words| words.len() * suggester.generators.len()).sum();
     *words_left = words_left.checked_sub(lookups).ok_or_else(too_long)?;
@@ -120,8 +120,9 @@ pub async fn suggest(corpus: Corpus<'_>, options: Object, text: &str, words_left
 }
 
 impl<'a> Suggester<'a> {
-    fn parse(schema: &'a Schema, mut options: Object) -> Result<Suggester<'a>> {
-        let field = field_of_words(schema, &mut options)?;
+    fn parse(corpus: Corpus<'a>, mut options: Object) -> Result<Suggester<'a>> {
+        let schema = &corpus.index.schema;
+        let field = field_of_words(corpus, &mut options)?;
         let analyzer = analyzer_in(schema, &mut options, "analyzer")?;
         let mut given = options.take("direct_generator").map(json::one_or_many).unwrap_or_default();
         given.extend(given.is_empty().then(|| json!({"field": schema.field(field).name})));
@@ -136,7 +137,7 @@ impl<'a> Suggester<'a> {
             let mut options = Object::new("direct_generator", options)?;
             let before = analyzer_in(schema, &mut options, "pre_filter")?;
             let after = analyzer_in(schema, &mut options, "post_filter")?;
-            Ok(Generator { checker: SpellChecker::parse(schema, options, false)?, before, after })
+            Ok(Generator { checker: SpellChecker::parse(corpus, options, false)?, before, after })
         };
         let shingles = analyzer.unwrap_or(Analyzer::of_searches(schema, schema.field(field))).longest_shingle();
         let tags = options.read("highlight", |_, tags| {

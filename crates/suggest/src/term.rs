@@ -8,7 +8,7 @@ use crate::{
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::Object;
 use epochal_gateway::Spelling;
-use epochal_model::{FieldId, Fuzzy, Schema};
+use epochal_model::{FieldId, Fuzzy};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde_json::{Value as Json, json};
 use std::cmp::Ordering;
@@ -49,7 +49,7 @@ pub struct SpellChecker {
 pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, words_left: &mut usize) -> Result<Vec<u8>> {
     let schema = &corpus.index.schema;
     let analyzer = analyzer_in(schema, &mut options, "analyzer")?;
-    let checker = SpellChecker::parse(schema, options, true)?;
+    let checker = SpellChecker::parse(corpus, options, true)?;
     let mut words = Vec::new();
     each_word(schema, checker.field, analyzer, text, |token| {
         words.extend((words.len() <= *words_left).then(|| (token.word.to_owned(), token.span)));
@@ -68,10 +68,10 @@ pub async fn suggest(corpus: Corpus<'_>, mut options: Object, text: &str, words_
 
 impl SpellChecker {
     /// Reads a `term` suggester, or one of a `phrase`'s generators, which has no `shard_size`.
-    pub fn parse(schema: &Schema, mut options: Object, has_shard_size: bool) -> Result<SpellChecker> {
+    pub fn parse(corpus: Corpus, mut options: Object, has_shard_size: bool) -> Result<SpellChecker> {
         const MODES: &[(&str, Mode)] =
             &[("missing", Mode::Missing), ("popular", Mode::Popular), ("always", Mode::Always)];
-        let field = field_of_words(schema, &mut options)?;
+        let field = field_of_words(corpus, &mut options)?;
         let size = count_in(&mut options, "size", 5, 1)?;
         let asked = if has_shard_size { count_in(&mut options, "shard_size", size.max(5), 1)? } else { size };
         let max_edits = count_in(&mut options, "max_edits", 2, 1)?;

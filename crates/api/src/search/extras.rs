@@ -66,7 +66,7 @@ pub async fn of_hits(
         emit!(out, r#","matched_queries":"#, Quoted(names));
     }
     if !inner_hits.is_empty() {
-        inner_hits::write(searcher, &inner_hits, whole_documents, &mut extras).await?;
+        inner_hits::write(searcher, &inner_hits, (&found.hits, whole_documents), &mut extras).await?;
     }
     Ok(extras)
 }
@@ -88,7 +88,7 @@ pub async fn of_completions(searcher: &Searcher<'_>, body: &SearchBody, hits: Ve
 }
 
 /// The versions of those documents that a query matches.
-async fn matches_among(searcher: &Searcher<'_>, query: &Query, documents: &[Document]) -> Result<BTreeSet<u64>> {
+pub async fn matches_among(searcher: &Searcher<'_>, query: &Query, documents: &[Document]) -> Result<BTreeSet<u64>> {
     let ids = Query::Ids(documents.iter().map(|document| document.id.clone()).collect());
     let search = Search {
         query: Query::Bool(Bool { filter: vec![ids, query.clone()], ..Bool::default() }),

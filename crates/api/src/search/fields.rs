@@ -111,6 +111,7 @@ impl Wishes {
         let mut indexed = vec![Vec::new(); schema.fields.len()];
         let mut mapped = indexed.clone();
         let (mut keys, mut objects) = (BTreeMap::new(), BTreeSet::new());
+        let hidden = if meter.hides_fields { epochal_source::fields_left_out(schema) } else { Vec::new() };
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
             let shows_flat = *manner == Manner::Mapped;
@@ -125,11 +126,11 @@ impl Wishes {
             }
             let pattern = Pattern::new(name);
             let views = if *manner == Manner::Mapped { &mut mapped } else { &mut indexed };
-            for (field, views) in schema.fields.iter().zip(views).filter(|(field, _)| pattern.fits(&field.name)) {
+            for ((id, field), views) in schema.iter().zip(views).filter(|((_, field), _)| pattern.fits(&field.name)) {
                 match manner {
                     Manner::Stored | Manner::DocValues if schema.nested_around(&field.name) != within => continue,
                     Manner::Stored if !field.stored => continue,
-                    Manner::DocValues if name.contains('*') && !field.doc_values => continue,
+                    Manner::DocValues if !field.doc_values && (name.contains('*') || hidden.contains(&id)) => continue,
                     Manner::DocValues => drop(kind_with_doc_values(field)?),
                     _ if field.flat && shows_flat => {
                         date_format(field, format.as_deref())?;
@@ -149,7 +150,7 @@ impl Wishes {
             }
         }
         let is_idle = keys.is_empty() && objects.is_empty() && indexed.iter().chain(&mapped).all(Vec::is_empty);
-        Ok((!is_idle).then_some(Fields { schema, indexed, mapped, keys, objects }))
+        Ok((!is_idle).then_some(Fields { schema, within, indexed, mapped, keys, objects }))
     }
 }
 
@@ -172,6 +173,7 @@ struct View {
 /// What a search asks for of one mapping.
 pub struct Fields<'a> {
     schema: &'a Schema,
+    within: Option<NestedId>,
     /// By field, those of its stored values and doc values.
     indexed: Vec<Vec<View>>,
     /// By field, that of its values in `_source`.
@@ -240,8 +242,15 @@ impl Fields<'_> {
         meter.spend(2 * text.as_ref().map_or(0, String::len)).map(|()| text)
     }
 
-    /// Makes keywords what they are in the index.
+    /// Makes keywords what they are in the index. As in OpenSearch, a hit's own vector is shown as its numbers, and those of its
+    /// objects as a list each.
     fn normalize(&self, field: &Field, values: &mut Vec<Json>, meter: Meter) -> Result<()> {
+        if field.vector().is_some()
+            && (self.schema.nested_around(&field.name) == self.within || meter.cluster_version < ClusterVersion::V11)
+            && let Some(Json::Array(numbers)) = values.pop()
+        {
+            *values = numbers;
+        }
         if let Some(limit) = field.ignore_above {
             values.retain(|value| value.as_str().is_none_or(|text| text.encode_utf16().count() <= limit as usize));
         }

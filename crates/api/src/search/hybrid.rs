@@ -8,6 +8,7 @@ use super::body::SearchBody;
 use super::profile::Searcher;
 use super::rescore::score_of;
 use crate::result_window::result_window;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::pipeline::{self, Fusion};
@@ -128,7 +129,10 @@ impl Fuser {
             .account()
             .charge(MEMORY_FOR_A_CANDIDATE * best.iter().map(|it| it.hits.len()).sum::<usize>())?;
 
-        let lists = best.iter().map(|found| Vec::from_iter(found.hits.iter().map(|hit| (hit.seq, score_of(hit)))));
+        // As in OpenSearch, a match that scores 0 is no hit of its query.
+        let takes_all = searcher.reader.cluster_version() < ClusterVersion::V11;
+        let scored = |hit: &Hit| Some((hit.seq, score_of(hit))).filter(|&(_, score)| score > 0.0 || takes_all);
+        let lists = best.iter().map(|found| Vec::from_iter(found.hits.iter().filter_map(scored)));
         let mut scores = self.fusion.fuse(&Vec::from_iter(lists));
         scores.retain(|&(_, score)| self.min_score.is_none_or(|min| score >= min));
         let total = total.unwrap_or(match scores.len() as u64 {

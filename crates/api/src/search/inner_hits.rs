@@ -3,6 +3,7 @@
 //! The gateway makes each hit's record again from its source, and searches that as a group would.
 
 use super::asked_hits::InnerHits;
+use super::extras::matches_among;
 use super::fields::Fields;
 use super::highlight::Highlighter;
 use super::hits::Hits;
@@ -10,12 +11,13 @@ use super::plan::Plan;
 use super::profile::Searcher;
 use crate::request::meter_of;
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_gateway::{Visible, has_vectors, matches_object, rank_objects};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Document, Nested, NestedId, Query, SortBy, SourceFilter};
+use epochal_model::{Document, Hit, Nested, NestedId, Query, Seq, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
 use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested, vectors};
 use futures::future::{BoxFuture, FutureExt};
@@ -37,15 +39,21 @@ const LIST_BYTES: usize = 256;
 pub async fn write(
     searcher: &Searcher<'_>,
     asked: &[AskedHits],
-    documents: &[Document],
+    (hits, documents): (&[Hit], &[Document]),
     outs: &mut [Vec<u8>],
 ) -> Result<()> {
     let meter = meter_of(searcher.reader);
     let schema = &searcher.index.schema;
     let lists = InnerHits::parse_all(schema, asked)?;
-    let lists = prepare(searcher, &lists).await?;
+    let mut lists = prepare(searcher, &lists).await?;
+    // The deeper lists are of the objects that these show.
+    for list in lists.iter_mut().filter(|list| has_vectors(&list.nested.query) && !documents.is_empty()) {
+        if meter.cluster_version >= ClusterVersion::V11 {
+            list.neighbours = Some(matches_among(searcher, &list.nested.query, documents).await?);
+        }
+    }
     let views = schema.max_views_of_a_value(&vec![true; schema.fields.len()]);
-    for (document, out) in documents.iter().zip(outs) {
+    for ((hit, document), out) in hits.iter().zip(documents).zip(outs) {
         let source = document.source.as_deref().unwrap_or_default();
         let scratch = meter.account.part();
         meter.on(&scratch).spend(RECORD_EXPANSION * views * source.len())?;
@@ -53,7 +61,7 @@ pub async fn write(
         let (record, locations) = in_proportion_to(work, || locate_nested(schema, document.epoch, source))?;
         // N-grams make more words than were allowed for.
         scratch.charge(record.len())?;
-        let listing = Listing { searcher, document, source, locations };
+        let listing = Listing { searcher, seq: hit.seq, document, source, locations };
         listing.write_lists(&lists, Objects(&record), out).await?;
         searcher.reader.give_way((work / WORK_IN_A_MILLISECOND).try_into().unwrap_or(u32::MAX)).await?;
     }
@@ -64,6 +72,8 @@ pub async fn write(
 struct List<'a> {
     asked: &'a InnerHits,
     nested: Nested,
+    /// Those of the hits that its `knn` has chosen.
+    neighbours: Option<BTreeSet<Seq>>,
     plan: Plan,
     named: Vec<(&'a str, Query)>,
     projection: Projection<'a>,
@@ -119,6 +129,7 @@ impl<'a> List<'a> {
                 serde_json::to_vec(&(&nested, Vec::from_iter(plan.search.sort.iter().map(|key| &key.by))))
             }),
             nested,
+            neighbours: None,
             plan,
             named,
             projection: Projection::new(&body.source),
@@ -143,6 +154,7 @@ async fn rewrite_filter(searcher: &Searcher<'_>, path: NestedId, filter: &Query)
 /// One hit of the search, and where its objects are.
 struct Listing<'a> {
     searcher: &'a Searcher<'a>,
+    seq: Seq,
     document: &'a Document,
     source: &'a [u8],
     locations: Vec<Location>,
@@ -173,7 +185,8 @@ impl Listing<'_> {
         let meter = meter_of(reader);
         let work = objects.0.len().saturating_mul(list.scans);
         let rank = || {
-            let nearest = self.nearest_object(&list.nested.query, objects).map(|query| Nested { query, ..list.nested });
+            let nearest =
+                self.nearest_object(list, &list.nested.query, objects).map(|query| Nested { query, ..list.nested });
             rank_objects(nearest.as_ref().unwrap_or(&list.nested), &list.plan.search, objects, meter.deadline.left())
         };
         let (found, page) = meter.in_turn(work, rank)??;
@@ -219,18 +232,23 @@ impl Listing<'_> {
         Ok(hits)
     }
 
-    /// For a `knn`, a query that finds just the object with the nearest vector, among some and those inside them.
-    fn nearest_object(&self, query: &Query, objects: Objects<'_>) -> Option<Query> {
+    /// For a `knn`, a query that finds just the one of a list's objects that has the nearest vector, among some and those inside them.
+    fn nearest_object(&self, list: &List<'_>, query: &Query, objects: Objects<'_>) -> Option<Query> {
         let (target, least) = match query {
             Query::Boost(inner, factor) => {
-                return Some(Query::Boost(self.nearest_object(inner, objects)?.into(), *factor));
+                return Some(Query::Boost(self.nearest_object(list, inner, objects)?.into(), *factor));
+            }
+            Query::Nearest(_) if list.neighbours.as_ref().is_some_and(|chosen| !chosen.contains(&self.seq)) => {
+                return Some(Query::Versions(Vec::new()));
             }
             Query::Nearest(nearest) => (&nearest.target, nearest.min_score.unwrap_or(0.0)),
             _ => return None,
         };
         let (schema, unlimited) = (&self.searcher.index.schema, CostMeter::unlimited());
         let field = schema.field(target.field);
-        let path = schema.nested_around(&field.path);
+        // The vector may lie deeper than the list's objects.
+        let has_rules_of_11 = self.searcher.reader.cluster_version() >= ClusterVersion::V11;
+        let path = if has_rules_of_11 { Some(list.nested.path) } else { schema.nested_around(&field.path) };
         let spans = Vec::from_iter(objects.iter().map(|object| &self.locations[object.number].span));
         let score = |span: Range<usize>| {
             spans.iter().find(|around| around.contains(&span.start))?;

@@ -79,7 +79,8 @@ async fn values(reader: &Reader, mut options: Object) -> Result<Vec<Json>> {
         return Err(Failure::illegal("the [path] of a lookup must be that of one field"));
     }
     let index = (name.as_str(), &*names::find(reader, &name)?);
-    let is_stored = is_stored && reader.cluster_version() >= ClusterVersion::V10;
+    let leaves_out = index.1.schema.options.0.source != SourceFilter::All;
+    let is_stored = is_stored && (leaves_out || reader.cluster_version() >= ClusterVersion::V10);
     let stored = index.1.schema.find(&path).filter(|(_, field)| is_stored && field.stored).map(|(_, field)| field);
     let includes = stored.map_or_else(|| vec![path.clone()], |field| index.1.schema.paths_into(field));
     let filter = SourceFilter::Paths { includes, excludes: Vec::new() };

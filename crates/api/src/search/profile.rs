@@ -59,6 +59,9 @@ impl Searcher<'_> {
             let id = format!("[group-{group}][{}][{shard}]", index.name);
             json!({"id": id, "shard": shard, "group": group, "steps": steps, "searches": [], "aggregations": []})
         };
+        // They name the words that a pattern has stood for.
+        let is_telling = self.reader.has_limited_key() && index.schema.options.0.source != SourceFilter::All;
+        let plans = if is_telling { Vec::new() } else { plans };
         let timing = self.reader.timing();
         let micros = Phase::ALL.map(|phase| (phase.name(), timing.of(phase).as_micros() as u64));
         Some(json!({

@@ -64,12 +64,12 @@ struct Reading {
     analysis: Analysis,
 }
 
-/// A document's id, what its client may see of its source, and the doc values of the whole of it.
+/// A document's id, what its client may see of its source, and its doc values.
 struct Fetched<'a> {
     id: &'a str,
     visible: &'a Visible,
     analysis: &'a Analysis,
-    /// The fields that it was written with, and its whole source.
+    /// The fields that it was written with, and the JSON that has their values.
     fields: &'a [Field],
     source: &'a [u8],
     vector: Vec<f32>,
@@ -86,21 +86,22 @@ impl Reading {
         Ok(Reading { runner: Runner::new(script)?, schema, analysis: Analysis::default() })
     }
 
-    /// The inner error is the script's own.
+    /// It takes the doc values from `source`. The inner error is the script's own.
     fn run<T>(
         &mut self,
         (document, visible): (&Document, &Visible),
+        source: &[u8],
         meter: Meter,
         run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
     ) -> Result<std::result::Result<T, Error>> {
         let mut fields = &[][..];
-        if let (Some(schema), Some(source)) = (&self.schema, &document.source) {
+        if let Some(schema) = self.schema.as_ref().filter(|_| document.source.is_some()) {
             let extent = schema.extent_at(document.epoch).unwrap_or(schema.extent());
             fields = &schema.fields[..extent.fields];
             meter
                 .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
         }
-        let (source, vector) = (document.source.as_deref().unwrap_or_default(), Vec::new());
+        let vector = Vec::new();
         let mut fetched = Fetched { id: &document.id, visible, analysis: &self.analysis, fields, source, vector };
         run_once(&mut self.runner, document.bytes(), meter, |runner| run(runner, &mut fetched))
     }
@@ -161,10 +162,11 @@ pub async fn add_fields(
         let mut reading = Reading::new(script, schema, meter)?;
         for ((document, visible), shown) in documents.iter().zip(visible).zip(&mut *shown) {
             give_way_after(reading.runner.cost() + (WORK_FOR_A_BYTE * document.bytes()) as u64).await;
-            let values = match reading.run((document, visible), meter, |runner, of| runner.json(of))? {
-                Err(_) if ignores_failure && !reading.runner.is_exhausted() => continue,
-                values => values?,
-            };
+            let values =
+                match reading.run((document, visible), visible.indexed(), meter, |runner, of| runner.json(of))? {
+                    Err(_) if ignores_failure && !reading.runner.is_exhausted() => continue,
+                    values => values?,
+                };
             meter.spend(2 * (name.len() + values.len()))?;
             let mut out = shown.take().map_or(Vec::new(), String::into_bytes);
             let opening = if out.pop().is_some() { "," } else { "{" };
@@ -229,11 +231,13 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
                     0.0
                 };
                 let (mut values, mut carried) = (hit.sort[..leading].to_vec(), hit.sort[leading + 1..].iter());
+                // Any key may sort by the doc values that its mapping has.
+                let whole = document.0.source.as_deref().unwrap_or_default();
                 for reading in &mut readings {
                     values.push(match reading {
                         Some((reading, result)) => {
                             let value =
-                                reading.run(document, meter, |runner, of| runner.sort_value(of, score, *result));
+                                reading.run(document, whole, meter, |runner, of| runner.sort_value(of, score, *result));
                             Some(value.map_err(Failure::into_error)??)
                         }
                         None => carried.next().cloned().flatten(),

@@ -87,7 +87,14 @@ impl Compiler<'_> {
         }
         let pattern = Pattern::new(pattern);
         let fitting = self.schema.iter().filter(|(_, field)| self.is_searchable(field) && pattern.fits(&field.name));
-        Ok(fitting.map(|(_, field)| field.name.clone()).collect())
+        let mut names = Vec::from_iter(fitting.map(|(_, field)| field.name.clone()));
+        // A pattern that fits other fields too, as `*` does, means those.
+        if self.meter.cluster_version >= epochal_compat::ClusterVersion::V11
+            && !names.iter().all(|it| self.is_barred(it))
+        {
+            names.retain(|name| !self.is_barred(name));
+        }
+        Ok(names)
     }
 
     /// `None` if the text has no words to look for, as when all are stop words.

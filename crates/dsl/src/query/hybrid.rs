@@ -4,6 +4,7 @@ use super::{Compiler, Parts};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Query, Schema};
 use serde_json::Value as Json;
 
@@ -33,13 +34,18 @@ impl Hybrid {
             return Err(Failure::illegal(reason));
         }
         let filter = compiler.clauses(filter, false)?;
+        // A `knn` must be the same in the copies that names and inner hits get, so it is narrowed as it is compiled.
+        let narrows_first = meter.cluster_version >= ClusterVersion::V11;
+        compiler.among = if narrows_first { filter.clone() } else { Vec::new() };
         let compile = |query| {
             let mut query = compiler.query(query)?;
             if filter.is_empty() {
                 return Ok(query);
             }
             filter.iter().try_for_each(|it| compiler.pay_for_copy(it))?;
-            query.keep_neighbours_within(&filter);
+            if !narrows_first {
+                query.keep_neighbours_within(&filter);
+            }
             Ok(Query::Bool(Bool { must: vec![query], filter: filter.clone(), ..Bool::default() }))
         };
         Ok(Hybrid { queries: queries.into_iter().map(compile).collect::<Result<_>>()?, depth })

@@ -118,6 +118,10 @@ struct Compiler<'a> {
     scoring: bool,
     /// The nested objects that are being searched, unless it is the documents.
     within: Option<NestedId>,
+    /// The filters that each `knn` gets beside its own.
+    among: Vec<Query>,
+    /// Set in the filter of a nested `knn`.
+    barred: Option<vectors::Barred<'a>>,
     parts: &'a mut Parts,
 }
 
@@ -135,6 +139,8 @@ impl<'a> Compiler<'a> {
             min_scores: 0,
             scoring: true,
             within: None,
+            among: Vec::new(),
+            barred: None,
             parts,
         }
     }

@@ -38,6 +38,7 @@ impl Compiler<'_> {
         if ignores_unmapped && !self.schema.objects.contains(&name) {
             return Ok(Query::None);
         }
+        self.note_name(&name);
         let path = path_below(self.schema, self.within, &name)?;
         let score_mode = score_mode.filter(|_| self.scoring);
 
@@ -63,6 +64,7 @@ impl Compiler<'_> {
 
     /// Whether a name could be that of a field of what is being searched: the documents, or some nested objects.
     pub(super) fn is_in_scope(&self, name: &str) -> bool {
+        self.note_name(name);
         self.schema.nested_around(name) == self.within
     }
 

@@ -45,6 +45,10 @@ impl Compiler<'_> {
     fn compile_script(&mut self, script: serde_json::Value, result: ScriptResult) -> Result<Arc<ScriptUse>> {
         self.require_documents("script")?;
         self.add_clauses(CLAUSES_FOR_A_SCRIPT)?;
-        crate::script::for_engine(script, result, self.schema, self.meter)
+        let script = crate::script::for_engine(script, result, self.schema, self.meter)?;
+        // One that computes its names is given every field.
+        let named = script.script.fields.iter().filter(|field| script.script.source.contains(&field.name));
+        named.for_each(|field| self.note_name(&field.name));
+        Ok(script)
     }
 }

@@ -3,10 +3,11 @@
 use super::Compiler;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use epochal_model::{Function, Nearest, Nested, Query, Schema, Space, Target};
+use epochal_compat::ClusterVersion;
+use epochal_model::{Bool, Function, Nearest, Nested, Query, Schema, Space, Target};
 use epochal_search::holds_throughout;
 use serde_json::Value as Json;
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 const MAX_K: u64 = Nearest::MAX_K as u64;
 const MAX_OVERSAMPLING: f64 = 100.0;
@@ -34,18 +35,7 @@ impl Compiler<'_> {
         options.allow("expand_nested_docs", false)?;
         let filter = options.take("filter").filter(|filter| !filter.is_null());
         let shown = self.parts.inner_hits.len();
-        if let Some((path, filter)) = self.within.map(|it| self.schema.nested_path(it)).zip(filter.as_ref())
-            && names_inside(filter, path.split('.').next().unwrap_or(path), self.schema)
-        {
-            return Err(Failure::illegal(format!(
-                "the [filter] of a [knn] in [{path}] can name only the fields of the document, and not those of its objects"
-            )));
-        }
-        // It is of the documents, wherever their vectors are.
-        let within = self.within.take();
-        let filter = filter.map_or(Ok(Query::All), |filter| self.inner(filter, false));
-        self.within = within;
-        let filter = filter?;
+        let mut filter = filter.map_or(Ok(Query::All), |filter| self.filter_of_knn(filter))?;
         self.parts.inner_hits.truncate(shown);
         if options.read("ignore_unmapped", json::flag)? == Some(true) && self.schema.find(name).is_none() {
             return Ok(Query::None);
@@ -55,7 +45,42 @@ impl Compiler<'_> {
             return Ok(Query::None);
         }
         let (k, min_score) = (k.unwrap_or(MAX_K) as usize, least_score(target.space, radius)?);
+        if !self.among.is_empty() {
+            self.among.iter().try_for_each(|it| self.pay_for_copy(it))?;
+            filter = Query::Bool(Bool { filter: [&[filter], &self.among[..]].concat(), ..Bool::default() });
+        }
         Ok(Query::Nearest(Nearest { target, k, min_compared, breadth, min_score, filter }.into()))
+    }
+
+    /// It is of the documents, wherever their vectors are.
+    fn filter_of_knn(&mut self, filter: Json) -> Result<Query> {
+        let Some(within) = self.within else { return self.inner(filter, false) };
+        let (schema, path) = (self.schema, self.schema.nested_path(within));
+        let barred = Barred { top: path.split('.').next().unwrap_or(path), schema, is_named: Cell::new(false) };
+        let refusal = || {
+            Failure::illegal(format!(
+                "the [filter] of a [knn] in [{path}] can name only the fields of the document, and not those of its objects"
+            ))
+        };
+        if barred.is_spelt_out_in(&filter) {
+            return Err(refusal());
+        }
+        self.within = None;
+        let outer = self.barred.replace(barred);
+        let filter = self.inner(filter, false);
+        let is_named = std::mem::replace(&mut self.barred, outer).is_some_and(|barred| barred.is_named.get());
+        self.within = Some(within);
+        if is_named && self.meter.cluster_version >= ClusterVersion::V11 { Err(refusal()) } else { filter }
+    }
+
+    /// Is told of each field and path that a query names.
+    pub(super) fn note_name(&self, name: &str) {
+        self.barred.iter().filter(|barred| barred.has(name)).for_each(|barred| barred.is_named.set(true));
+    }
+
+    /// Whether the filter of a nested `knn` is being compiled, and may not name this.
+    pub(super) fn is_barred(&self, name: &str) -> bool {
+        self.barred.as_ref().is_some_and(|barred| barred.has(name))
     }
 
     /// The function of a `script_score`, if its script is in the language `knn`.
@@ -96,19 +121,32 @@ impl Compiler<'_> {
     }
 }
 
-/// Whether a query has the name of some nested objects under a path, or of one of their fields.
-fn names_inside(query: &Json, top: &str, schema: &Schema) -> bool {
-    let is_inside =
-        |name: &str| name.split('.').next() == Some(top) && schema.nested_around(&format!("{name}.")).is_some();
-    match query {
-        Json::Array(parts) => parts.iter().any(|part| names_inside(part, top, schema)),
-        Json::Object(members) => members.iter().any(|(key, value)| {
-            let names =
-                value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().filter_map(Json::as_str);
-            let holds_names = ["path", "field", "fields", "default_field"].contains(&key.as_str());
-            is_inside(key) || holds_names && names.into_iter().any(is_inside) || names_inside(value, top, schema)
-        }),
-        _ => false,
+/// The nested objects under a top-level key, and their fields, which the filter of their own `knn` may not name.
+pub(super) struct Barred<'a> {
+    top: &'a str,
+    schema: &'a Schema,
+    /// Whether the compiler has met one.
+    is_named: Cell<bool>,
+}
+
+impl Barred<'_> {
+    fn has(&self, name: &str) -> bool {
+        name.split('.').next() == Some(self.top) && self.schema.nested_around(&format!("{name}.")).is_some()
+    }
+
+    /// Whether the JSON of a query has one as a key or as an option. That is all that counts before cluster version 11.
+    fn is_spelt_out_in(&self, query: &Json) -> bool {
+        match query {
+            Json::Array(parts) => parts.iter().any(|part| self.is_spelt_out_in(part)),
+            Json::Object(members) => members.iter().any(|(key, value)| {
+                let names = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+                let holds_names = ["path", "field", "fields", "default_field"].contains(&key.as_str());
+                self.has(key)
+                    || holds_names && names.iter().filter_map(Json::as_str).any(|name| self.has(name))
+                    || self.is_spelt_out_in(value)
+            }),
+            _ => false,
+        }
     }
 }
 

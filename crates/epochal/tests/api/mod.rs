@@ -26,6 +26,7 @@ mod live;
 mod mappings;
 mod multiplying;
 mod names;
+mod neighbours;
 mod nested;
 mod no_room;
 mod omissions;

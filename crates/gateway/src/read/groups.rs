@@ -5,11 +5,11 @@ use crate::read::metering::Replies;
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Account, Epoch, Error, ErrorKind, FieldId, GroupId, Hit, Index, Search, SourceFilter, Target, Term,
+    Account, Epoch, Error, ErrorKind, FieldId, GroupId, Hit, Index, Query, Search, SourceFilter, Target, Term,
 };
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
-use epochal_search::{Answer, Groups, Limits, PooledStatistics, Step};
+use epochal_search::{Answer, Groups, Limits, PooledStatistics, Step, has_vectors};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,6 +22,7 @@ pub(super) struct IndexAtEpoch<'a> {
     account: Account,
     replies: Replies,
     origin: Origin,
+    bounds: &'a [Query],
 }
 
 impl<'a> IndexAtEpoch<'a> {
@@ -31,7 +32,12 @@ impl<'a> IndexAtEpoch<'a> {
             // What a search is charged depends on the terms of hidden documents too.
             account.blur_limit(reader.gateway.host.random());
         }
-        IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin }
+        IndexAtEpoch { reader, index, account: account.part(), replies: Replies::new(account), origin, bounds: &[] }
+    }
+
+    /// Takes what [`Reader::filters_for`] has given. If they still have vectors, the client's query has none, and needs no bounds.
+    pub fn bounded_by(self, filters: &'a [Query]) -> IndexAtEpoch<'a> {
+        IndexAtEpoch { bounds: if filters.iter().any(has_vectors) { &[] } else { filters }, ..self }
     }
 }
 
@@ -101,6 +107,10 @@ impl Groups for IndexAtEpoch<'_> {
 
     fn hides_documents(&self) -> bool {
         self.reader.has_key_with_filter()
+    }
+
+    fn bounds(&self) -> &[Query] {
+        self.bounds
     }
 
     fn pooled_statistics(&self) -> Option<&PooledStatistics> {

@@ -558,8 +558,13 @@ impl Reader {
         roster.layout.as_ref().ok_or_else(crate::no_majority)?.partitions_at(self.epoch).ok_or_else(|| self.outlive())
     }
 
-    /// With the mapping and the settings of this epoch, and with the groups and placements that it needs.
+    /// As it is handed out.
     fn as_it_was(&self, index: &Arc<Index>) -> Arc<Index> {
+        self.masked(self.rewound(index))
+    }
+
+    /// With the mapping and the settings of this epoch, and with the groups and placements that it needs.
+    fn rewound(&self, index: &Arc<Index>) -> Arc<Index> {
         let mut index = index.clone();
         self.catalog.rewind_rules(&mut index, self.epoch);
         if let Some(extent) = index.schema.extent_at(self.epoch) {

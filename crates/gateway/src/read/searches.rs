@@ -1,6 +1,7 @@
 //! What a read asks of an index's groups.
 
 use super::groups::IndexAtEpoch;
+use super::sight::within;
 use super::{Reader, metering};
 use epochal_model::{Error, Found, Fuzzy, Hit, Index, Query, Search, Seq, Term};
 use epochal_search::{PooledStatistics, Profile, Spelling, Watched};
@@ -11,10 +12,13 @@ impl Reader {
     /// The best matches, without their documents.
     pub fn search<'a>(&'a self, index: &'a Index, search: &'a Search) -> BoxFuture<'a, Result<Found, Error>> {
         Box::pin(async move {
-            let search = &*self.within_sight(index, search)?;
+            let unmasked = self.unmasked(index);
+            let index = unmasked.as_deref().unwrap_or(index);
+            let filters = self.filters_for(index, &search.query).await?;
+            let search = &*within(&filters, search);
             self.check_revealed(index)?;
             self.gateway.work.note_filters(index, &search.query);
-            let groups = IndexAtEpoch::new(self, index, Some(search));
+            let groups = IndexAtEpoch::new(self, index, Some(search)).bounded_by(&filters);
             let found = epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search);
             let found = self.attempt.timeline.run(found).await;
             self.keep(found.map_err(|error| self.without_secrets(error))?)
@@ -30,9 +34,13 @@ impl Reader {
     ) -> BoxFuture<'a, Result<Found, Error>> {
         Box::pin(async move {
             self.require_all_documents("[profile]")?;
-            let search = &*self.within_sight(index, search)?;
+            let unmasked = self.unmasked(index);
+            let index = unmasked.as_deref().unwrap_or(index);
+            let filters = self.filters_for(index, &search.query).await?;
+            let search = &*within(&filters, search);
             self.check_revealed(index)?;
-            let groups = Watched { groups: IndexAtEpoch::new(self, index, Some(search)), index, profile };
+            let groups = IndexAtEpoch::new(self, index, Some(search)).bounded_by(&filters);
+            let groups = Watched { groups, index, profile };
             self.keep(epochal_search::search(&groups, self.gateway.lengths.estimates(), index, search).await?)
         })
     }
@@ -45,17 +53,20 @@ impl Reader {
         profile: Option<&'a Mutex<Profile>>,
     ) -> BoxFuture<'a, Result<Query, Error>> {
         Box::pin(async move {
-            let groups = IndexAtEpoch::new(self, index, None);
+            let unmasked = self.unmasked(index);
+            let index = unmasked.as_deref().unwrap_or(index);
+            let (filters, mut query) = (&self.filters_for(index, query).await?, query.clone());
+            let groups = IndexAtEpoch::new(self, index, None).bounded_by(filters);
             let estimates = self.gateway.lengths.estimates();
-            let (filters, mut query) = (&self.filters(index)?, query.clone());
             query.keep_neighbours_within(filters);
             let query = &query;
-            match profile {
+            let rewritten = match profile {
                 None => epochal_search::rewrite(&groups, estimates, index, query, filters).await,
                 Some(profile) => {
                     epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query, filters).await
                 }
-            }
+            };
+            rewritten.map_err(|error| self.without_secrets(error))
         })
     }
 

@@ -3,8 +3,10 @@
 //! A [`Reader`] applies its sight itself, in each of its ways of reading or else by refusing that way. So whatever is
 //! built on one holds to it, without knowing of it.
 use super::Reader;
+use super::groups::IndexAtEpoch;
 use crate::{Gateway, deadline, no_majority};
 use epochal_model::{ApiKey, Bool, Error, ErrorKind, IdempotencyKey, Index, Query, Search, SortBy, SortKey};
+use epochal_search::has_vectors;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -54,6 +56,18 @@ impl Gateway {
     }
 }
 
+/// A search of only what passes some filters. Scores stay as they are.
+#[inline]
+pub(super) fn within<'a>(filters: &[Query], search: &'a Search) -> Cow<'a, Search> {
+    if filters.is_empty() {
+        return Cow::Borrowed(search);
+    }
+    let mut search = search.clone();
+    search.query.keep_neighbours_within(filters);
+    search.query = Query::Bool(Bool { must: vec![search.query], filter: filters.into(), ..Bool::default() });
+    Cow::Owned(search)
+}
+
 impl Reader {
     /// The same reader, but its searches of one index find only what matches a filter, as those of an alias do.
     pub fn narrowed(&self, index: &Index, filter: Query) -> Reader {
@@ -101,25 +115,21 @@ impl Reader {
     }
 
     /// Those of its key and of its alias.
-    pub(super) fn filters(&self, index: &Index) -> Result<Vec<Query>, Error> {
+    fn filters(&self, index: &Index) -> Result<Vec<Query>, Error> {
         let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone());
         Ok(self.filter_of_key(index)?.into_iter().chain(of_alias).collect())
     }
 
-    /// A search of only what it may see. Scores stay as they are.
-    #[inline]
-    pub(super) fn within_sight<'a>(&self, index: &Index, search: &'a Search) -> Result<Cow<'a, Search>, Error> {
-        if self.sight.is_none() && self.narrowing.is_none() {
-            return Ok(Cow::Borrowed(search));
+    /// Its [filters](Self::filters), for a query. If that has vectors, they have none any more, so that they can
+    /// [bound](epochal_search::Groups::bounds) its inner searches.
+    pub(super) async fn filters_for(&self, index: &Index, query: &Query) -> Result<Vec<Query>, Error> {
+        let mut filters = self.filters(index)?;
+        if filters.iter().any(has_vectors) && has_vectors(query) {
+            let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
+            let replaced = Box::pin(epochal_search::without_vectors(&groups, estimates, index, filters)).await;
+            filters = vec![replaced.map_err(|error| self.without_secrets(error))?];
         }
-        let filter = self.filters(index)?;
-        if filter.is_empty() {
-            return Ok(Cow::Borrowed(search));
-        }
-        let mut search = search.clone();
-        search.query.keep_neighbours_within(&filter);
-        search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
-        Ok(Cow::Owned(search))
+        Ok(filters)
     }
 
     /// Those of some ids whose documents its key may see.

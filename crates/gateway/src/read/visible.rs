@@ -3,11 +3,15 @@
 //! OpenSearch throws those fields away, and keeps of them only their postings, doc values and stored fields. A partition
 //! keeps the whole document, for updates, copies and backups. So all that an answer takes from a document, other than its
 //! `_source` itself, is taken from a [`Visible`].
+//!
+//! A limited key may search, sort and aggregate by such a field only if that is indexed. In the mapping that its [`Reader`] hands out,
+//! the others have no doc values either, so no part of a request can be compiled to read them.
 
 use super::Reader;
 use bytes::Bytes;
-use epochal_compat::ClusterVersion;
-use epochal_model::{Document, Error, Field, Index, SourceFilter};
+use epochal_model::{Document, Error, ErrorKind, Field, FieldId, Index, SourceFilter, Variety};
+use epochal_source::fields_left_out;
+use std::sync::Arc;
 
 /// The JSON from which each part of an answer may be made.
 #[derive(Clone)]
@@ -39,12 +43,49 @@ impl Visible {
 }
 
 impl Reader {
+    /// Whether its key is kept from what mappings leave out of `_source`.
+    pub fn has_limited_key(&self) -> bool {
+        self.sight.is_some()
+    }
+
+    /// Fails if its key is kept from a field, for what would show its values.
+    pub fn require_shown(&self, index: &Index, field: FieldId) -> Result<(), Error> {
+        if self.has_limited_key() && fields_left_out(&index.schema).contains(&field) {
+            let name = &index.schema.field(field).name;
+            return Err(ErrorKind::Forbidden
+                .because(format!("[{name}] is left out of [_source], so this API key is not shown its values")));
+        }
+        Ok(())
+    }
+
+    /// An index as its client's requests are compiled by it.
+    pub(super) fn masked(&self, mut index: Arc<Index>) -> Arc<Index> {
+        for id in if self.has_limited_key() { fields_left_out(&index.schema) } else { Vec::new() } {
+            let field = index.schema.field(id);
+            // The order of addresses is a part of their field.
+            let parent = field.name.rsplit_once('.').filter(|_| field.variety() == Some(Variety::IpOrder));
+            let owner = parent.and_then(|(name, _)| index.schema.find(name)).map_or(field, |(_, parent)| parent);
+            if field.doc_values && !owner.indexed {
+                Arc::make_mut(&mut index).schema.fields[usize::from(id.0)].doc_values = false;
+            }
+        }
+        index
+    }
+
+    /// One that it has handed out, with its true mapping, if that may be another. Searches are run by that, and the filters of keys
+    /// and aliases are compiled by it.
+    pub fn unmasked(&self, index: &Index) -> Option<Arc<Index>> {
+        if !self.has_limited_key() || index.schema.options.0.source == SourceFilter::All {
+            return None;
+        }
+        self.catalog.indexes_at(self.epoch).find(|it| it.id == index.id).map(|it| self.rewound(it))
+    }
+
     /// What may be shown of a document. A limited key does not even get the stored fields and doc values of what is left out.
     pub fn visible(&self, index: &Index, document: &Document) -> Result<Visible, Error> {
         let filter = &index.schema.options.0.source;
         let whole = document.source.clone().unwrap_or_default();
-        let is_limited = self.sight.is_some();
-        if *filter == SourceFilter::All || !is_limited && self.cluster_version() < ClusterVersion::V10 {
+        if *filter == SourceFilter::All {
             return Ok(Visible::whole(whole));
         }
         self.account().charge(whole.len())?;
@@ -52,7 +93,7 @@ impl Reader {
         let hide = || epochal_source::hide_source(&index.schema, &mut shown);
         epochal_platform::in_proportion_to(whole.len() * filter.scans(), hide);
         let source = shown.source.unwrap_or("{}".into());
-        Ok(Visible { indexed: if is_limited { source.clone() } else { whole }, source })
+        Ok(Visible { indexed: if self.has_limited_key() { source.clone() } else { whole }, source })
     }
 
     /// The same for each of some documents.

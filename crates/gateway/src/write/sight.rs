@@ -11,7 +11,7 @@ pub(super) fn check_script(write: &Write, index: &Index) -> Result<(), Error> {
     let filter = &index.schema.options.0.source;
     if let Action::Script(update) = &write.action
         && *filter != SourceFilter::All
-        && let shown = Projection::new(filter)
+        && let shown = Projection::of_mapping(&index.schema)
         && !epochal_script::reaches_only(&update.script, |name| shown.keeps_whole(name))
     {
         return Err(ErrorKind::Forbidden.because(format!(
@@ -28,7 +28,9 @@ pub(super) fn may_be_a_guess(write: &Write, index: &Index) -> bool {
     let Action::Update(Update { patch, detect_noop: true, .. }) = &write.action else { return false };
     let filter = &index.schema.options.0.source;
     *filter != SourceFilter::All
-        && !in_proportion_to(patch.len() * filter.scans(), || Projection::new(filter).shows_all_patched_by(patch))
+        && !in_proportion_to(patch.len() * filter.scans(), || {
+            Projection::of_mapping(&index.schema).shows_all_patched_by(patch)
+        })
 }
 
 /// Has a patch make a new version even if it changes nothing.
@@ -47,12 +49,23 @@ impl Updates {
         Updates(updates.map(|(position, write)| (position, write.index.clone())).collect())
     }
 
-    /// One may have failed for an old value, which a field that was mapped later does not take.
+    /// One may have failed for an old value, which a field that was mapped later does not take. And what a partition shows
+    /// of one that has succeeded goes by the spelling of its keys.
     pub fn censor(&self, outcomes: &mut [WriteOutcome], catalog: Option<&Catalog>) {
         for (position, name) in &self.0 {
-            let Some(WriteOutcome { result: Err(error), aliased, .. }) = outcomes.get_mut(*position) else { continue };
+            let Some(WriteOutcome { result, aliased, shown, .. }) = outcomes.get_mut(*position) else { continue };
             let found = catalog.and_then(|catalog| catalog.target(aliased.as_ref().unwrap_or(name)).ok());
             let schema = found.map(|(_, index)| &index.schema);
+            if let Some((shown, schema)) = shown.as_mut().zip(schema)
+                && let filter @ SourceFilter::Paths { .. } = &schema.options.0.source
+            {
+                let mut left = Vec::new();
+                in_proportion_to(shown.len() * filter.scans(), || {
+                    Projection::of_mapping(schema).apply(shown, &mut left)
+                });
+                *shown = left.into();
+            }
+            let Err(error) = result else { continue };
             let may_be_of_the_source = match error.kind {
                 ErrorKind::BadDocument | ErrorKind::UnmappedField => true,
                 kind => kind == ErrorKind::IllegalArgument && schema.is_some(),

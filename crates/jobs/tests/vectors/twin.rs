@@ -121,6 +121,7 @@ impl Question {
                 for mut hits in [Vec::from_iter(near), Vec::from_iter(dear)] {
                     hits.sort_by(|a, b| b.1.total_cmp(&a.1).then(documents[&b.0].0.cmp(&documents[&a.0].0)));
                     hits.truncate(self.k);
+                    hits.retain(|it| it.1 > 0.0);
                     for (place, (id, score)) in hits.iter().enumerate() {
                         let [max, min, own] = [hits[0].1, hits[hits.len() - 1].1, *score].map(f64::from);
                         *fused.entry(id.clone()).or_default() += match (own - min) / (max - min) {
@@ -172,7 +173,7 @@ impl Question {
         };
         let mut least_compared = 64.max(2 * k).min(10_000);
         loop {
-            if scores.len() <= least_compared.max(if filter.is_some() || self.is_nested { cells.few() } else { 0 }) {
+            if scores.len() <= least_compared.max(cells.few()) {
                 return best_of(&mut scores.keys().copied()).into_iter().collect();
             }
             let matches = Vec::from_iter(postings.iter().map(|(.., (cell, _))| *cell));

@@ -117,6 +117,12 @@ pub trait Groups: Sized + Sync {
         false
     }
 
+    /// Filters without vectors, such as an API key's, that all of the search's matches must pass. No function of vectors is worked
+    /// out for any other document, wherever it stands in the query.
+    fn bounds(&self) -> &[Query] {
+        &[]
+    }
+
     /// What its scores go by, if not by the statistics of this index alone.
     fn pooled_statistics(&self) -> Option<&PooledStatistics> {
         None
@@ -175,6 +181,18 @@ pub async fn rewrite(
     searcher.replace_vectors(&mut query, vectors::Surroundings::shared(filters)).await?;
     searcher.look_up_typos(&query).await?;
     searcher.rewrite(&query, setting).await
+}
+
+/// One filter that means the same as all of some at this epoch, and needs no vectors.
+pub async fn without_vectors(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    filters: Vec<Query>,
+) -> Result<Query, Error> {
+    let mut all = vectors::all_of(filters);
+    Searcher::new(groups, estimates, index).replace_vectors(&mut all, vectors::Surroundings::shared(&[])).await?;
+    Ok(all)
 }
 
 /// An index's share of the statistics by which some queries score.

@@ -108,6 +108,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.hides_documents()
     }
 
+    fn bounds(&self) -> &[epochal_model::Query] {
+        self.groups.bounds()
+    }
+
     fn pooled_statistics(&self) -> Option<&super::PooledStatistics> {
         self.groups.pooled_statistics()
     }

@@ -1,20 +1,22 @@
 //! `_source` filtering: copies out of a source only the fields that a reader asked for.
 
+mod left_out;
 mod patterns;
 
 use crate::json::{Cursor, Shape, write_key};
-use epochal_model::{Error, SourceFilter};
+use epochal_model::{Error, Schema, SourceFilter};
+pub use left_out::fields_left_out;
 use patterns::{Patterns, Place, Verdict};
 
 /// Leaves of a document's source only what its mapping's `_source` lets clients see.
 #[inline]
-pub fn hide_source(schema: &epochal_model::Schema, document: &mut epochal_model::Document) {
+pub fn hide_source(schema: &Schema, document: &mut epochal_model::Document) {
     match (&schema.options.0.source, &document.source) {
         (SourceFilter::All, _) | (_, None) => {}
         (SourceFilter::Nothing, _) => document.source = None,
-        (filter, Some(whole)) => {
+        (_, Some(whole)) => {
             let mut shown = Vec::new();
-            Projection::new(filter).apply(whole, &mut shown);
+            Projection::of_mapping(schema).apply(whole, &mut shown);
             document.source = Some(shown.into());
         }
     }
@@ -26,36 +28,67 @@ pub struct Projection<'a>(Plan<'a>);
 enum Plan<'a> {
     All,
     Nothing,
-    Paths { includes: Patterns<'a>, excludes: Patterns<'a> },
+    Paths(Filter<'a>),
+}
+
+struct Filter<'a> {
+    includes: Patterns<'a>,
+    excludes: Patterns<'a>,
+    /// Whether the excludes take a key for the [field that it names](crate::field_name), however it is spelt.
+    excludes_fields: bool,
+}
+
+impl Filter<'_> {
+    fn root(&self) -> Paths<'_> {
+        Paths { includes: self.includes.root(), excludes: self.excludes.root(), excludes_fields: self.excludes_fields }
+    }
 }
 
 impl<'a> Projection<'a> {
     /// Prepares a filter.
     pub fn new(filter: &'a SourceFilter) -> Projection<'a> {
+        Projection::prepare(filter, false)
+    }
+
+    /// Prepares a mapping's own. What that excludes stays out under any spelling of its keys.
+    pub fn of_mapping(schema: &'a Schema) -> Projection<'a> {
+        Projection::prepare(&schema.options.0.source, true)
+    }
+
+    fn prepare(filter: &'a SourceFilter, excludes_fields: bool) -> Projection<'a> {
         Projection(match filter {
             SourceFilter::All => Plan::All,
             SourceFilter::Nothing => Plan::Nothing,
-            SourceFilter::Paths { includes, excludes } => {
-                Plan::Paths { includes: Patterns::new(includes), excludes: Patterns::new(excludes) }
-            }
+            SourceFilter::Paths { includes, excludes } => Plan::Paths(Filter {
+                includes: Patterns::new(includes),
+                excludes: Patterns::new(excludes),
+                excludes_fields,
+            }),
         })
     }
 
     /// Whether it lets through all that a source may have under this key.
     pub fn keeps_whole(&self, key: &str) -> bool {
+        self.keeps(key, |inside| inside.includes.is_none() && inside.excludes.is_none())
+    }
+
+    /// Whether it lets through a string, a number or a boolean at this path.
+    fn keeps_scalar(&self, path: &str) -> bool {
+        self.keeps(path, |inside| inside.includes.is_none())
+    }
+
+    fn keeps(&self, key: &str, is_enough: impl FnOnce(Paths) -> bool) -> bool {
         match &self.0 {
             Plan::All => true,
             Plan::Nothing => false,
-            Plan::Paths { includes, excludes } => Paths { includes: includes.root(), excludes: excludes.root() }
-                .inside(key)
-                .is_some_and(|inside| inside.includes.is_none() && inside.excludes.is_none()),
+            Plan::Paths(filter) => filter.root().inside(key).is_some_and(is_enough),
         }
     }
 
     /// Whether it lets through all that a patch is compared with. Nobody need have checked the patch.
     pub fn shows_all_patched_by(&self, patch: &[u8]) -> bool {
-        let Plan::Paths { includes, excludes } = &self.0 else { return matches!(self.0, Plan::All) };
-        let paths = Paths { includes: includes.root(), excludes: excludes.root() };
+        let Plan::Paths(filter) = &self.0 else { return matches!(self.0, Plan::All) };
+        let paths = filter.root();
         let shows_all =
             |mut cursor: Cursor| cursor.clone().check().and_then(|()| paths.show_all_patched_by(&mut cursor));
         Cursor::at_object(patch).and_then(shows_all).unwrap_or(false)
@@ -66,8 +99,8 @@ impl<'a> Projection<'a> {
         match &self.0 {
             Plan::All => out.extend_from_slice(source),
             Plan::Nothing => {}
-            Plan::Paths { includes, excludes } => {
-                let paths = Paths { includes: includes.root(), excludes: excludes.root() };
+            Plan::Paths(filter) => {
+                let paths = filter.root();
                 let start = out.len();
                 let copied = Cursor::at_object(source).and_then(|mut cursor| paths.object(&mut cursor, out));
                 // Sources are checked before they are stored. Even so, never hand out half an object.
@@ -85,6 +118,7 @@ struct Paths<'a> {
     /// `None` if an include covers the whole value.
     includes: Option<Place<'a>>,
     excludes: Option<Place<'a>>,
+    excludes_fields: bool,
 }
 
 impl<'a> Paths<'a> {
@@ -137,12 +171,13 @@ impl<'a> Paths<'a> {
             Some(Verdict::Inside(place)) => Some(place),
             Some(Verdict::Missed) => return None,
         };
-        let excludes = match self.excludes.as_ref().map(|place| place.judge(key)) {
+        let name = if self.excludes_fields { crate::field_name(key) } else { key };
+        let excludes = match self.excludes.as_ref().map(|place| place.judge(name)) {
             None | Some(Verdict::Missed) => None,
             Some(Verdict::Inside(place)) => Some(place),
             Some(Verdict::Whole) => return None,
         };
-        Some(Paths { includes, excludes })
+        Some(Paths { includes, excludes, excludes_fields: self.excludes_fields })
     }
 
     /// The same for any value. An array loses the elements of which nothing is left.

@@ -2,6 +2,9 @@
 //!
 //! A `knn` becomes the versions that are [nearest], and a function of vectors the [listed] values of the documents that
 //! it may be asked for. The rest of the search then runs as any other.
+//!
+//! A function is first tried among the documents that pass the simple clauses around it. If it fails there, or they are too many, it
+//! is tried among just those that pass all the others too, and only that failure counts.
 
 mod candidates;
 mod listed;
@@ -9,7 +12,10 @@ mod nearest;
 
 use super::rewrite::{can_be_context, holds_throughout};
 use super::{Groups, Searcher};
-use epochal_model::{Bool, BoostMode, Error, Found, FunctionScore, Query, Search, SortBy};
+use epochal_compat::ClusterVersion;
+use epochal_model::{
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Query, ScoreMode, Search, SortBy,
+};
 use futures::future::{BoxFuture, FutureExt};
 
 /// Whether a query needs vectors at its top.
@@ -25,8 +31,12 @@ pub fn has_vectors(query: &Query) -> bool {
     !holds_throughout(query, &|part| !are_needed_by(part))
 }
 
-fn all_of(filter: Vec<Query>) -> Query {
+pub(super) fn all_of(filter: Vec<Query>) -> Query {
     Query::Bool(Bool { filter, ..Bool::default() })
+}
+
+fn none_of(must_not: Vec<Query>) -> Query {
+    Query::Bool(Bool { must_not, ..Bool::default() })
 }
 
 /// Where a part of a query stands in the whole.
@@ -34,6 +44,8 @@ fn all_of(filter: Vec<Query>) -> Query {
 pub struct Surroundings<'a> {
     /// Clauses that every match of the whole has to meet.
     context: &'a [Query],
+    /// The rest of those, which are costly or may fail themselves. `None` if they are not to be tried.
+    guards: Option<&'a [Query]>,
     /// The product of the boosts around it, which is part of the score that a script sees.
     boost: f32,
     is_scored: bool,
@@ -44,7 +56,7 @@ pub struct Surroundings<'a> {
 impl<'a> Surroundings<'a> {
     /// Those of a query that several searches will share, all with these filters.
     pub fn shared(context: &'a [Query]) -> Surroundings<'a> {
-        Surroundings { context, boost: 1.0, is_scored: true, depth: None }
+        Surroundings { context, guards: Some(&[]), boost: 1.0, is_scored: true, depth: None }
     }
 
     fn of_filter(self) -> Self {
@@ -66,7 +78,7 @@ pub(super) fn search<'a>(
         }
         let mut search = search.clone();
         searcher
-            .replace_vectors(&mut search.query, Surroundings { context: &[], boost: 1.0, is_scored, depth })
+            .replace_vectors(&mut search.query, Surroundings { is_scored, depth, ..Surroundings::shared(&[]) })
             .await?;
         searcher.search(&search).await
     };
@@ -88,7 +100,9 @@ impl<G: Groups> Searcher<'_, G> {
             match query {
                 _ if !has_vectors(query) => {}
                 Query::Nearest(nearest) => {
-                    self.replace_vectors(&mut nearest.filter, Surroundings::shared(&[]).of_filter()).await?;
+                    let alone =
+                        Surroundings { context: &[], guards: around.guards.and(Some(&[])), ..around.of_filter() };
+                    self.replace_vectors(&mut nearest.filter, alone).await?;
                     *query = self.find_nearest(nearest).await?;
                 }
                 Query::Constant(inner) => self.replace_vectors(inner, around.of_filter()).await?,
@@ -111,22 +125,35 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     async fn replace_in_clauses(&self, clauses: &mut Bool, around: Surroundings<'_>) -> Result<(), Error> {
-        let Bool { must, filter, should, must_not, .. } = clauses;
+        let Bool { must, filter, should, must_not, minimum_should_match } = clauses;
         // A clause with a script may count on the others to keep some documents from it, so it cannot be run without them.
         let is_script = |part: &Query| super::scripts::is_scripted(part) && !are_needed_by(part);
         let is_sure = |clause: &&Query| !has_vectors(clause) && holds_throughout(clause, &|part| !is_script(part));
         let mut context = around.context.to_vec();
         context.extend(filter.iter().filter(is_sure).cloned());
         context.extend(must.iter().filter(|clause| can_be_context(self.index, clause)).cloned());
-        let barred = must_not.iter().filter(is_sure).cloned().collect();
-        context.push(Query::Bool(Bool { must_not: barred, ..Bool::default() }));
+        context.push(none_of(must_not.iter().filter(is_sure).cloned().collect()));
         let is_alone = must.len() == 1 && should.is_empty() && filter.iter().chain(&*must_not).all(|it| is_sure(&it));
         let around = Surroundings { context: &context, depth: around.depth.filter(|_| is_alone), ..around };
-        for clause in filter.iter_mut().chain(must_not) {
-            self.replace_vectors(clause, around.of_filter()).await?;
-        }
-        for clause in must.iter_mut().chain(should) {
-            self.replace_vectors(clause, around).await?;
+        let boosted = |clause: Query| Query::Boost(clause.into(), around.boost);
+        // What each required clause lets through, unless the context says so. The optional ones together come last.
+        let of_filters = filter.iter().map(|it| (!is_sure(&it)).then(|| it.clone()));
+        let of_barred = must_not.iter().map(|it| (!is_sure(&it)).then(|| none_of(vec![it.clone()])));
+        let of_scored = must.iter().map(|it| (!can_be_context(self.index, it)).then(|| boosted(it.clone())));
+        let of_optional = (*minimum_should_match > 0).then(|| {
+            let any = Bool { should: should.clone(), minimum_should_match: *minimum_should_match, ..Bool::default() };
+            boosted(Query::Bool(any))
+        });
+        let passing = Vec::from_iter(of_filters.chain(of_barred).chain(of_scored).chain([of_optional]));
+        let unscored = filter.iter_mut().chain(must_not).map(|clause| (clause, around.of_filter()));
+        let all = unscored.chain(must.iter_mut().chain(should).map(|clause| (clause, around)));
+        for (place, (clause, around)) in Vec::from_iter(all).into_iter().enumerate() {
+            if has_vectors(clause) {
+                let own = place.min(passing.len() - 1);
+                let others = || passing[..own].iter().chain(&passing[own + 1..]).flatten();
+                let guards = around.guards.map(|outer| Vec::from_iter(outer.iter().chain(others()).cloned()));
+                self.replace_vectors(clause, Surroundings { guards: guards.as_deref(), ..around }).await?;
+            }
         }
         Ok(())
     }
@@ -140,16 +167,41 @@ impl<G: Groups> Searcher<'_, G> {
         }
         let gives_the_score = matches!(&scored.functions[..], [only] if only.filter == Query::All && only.weight == 1.0)
             && (scored.boost_mode, scored.max_factor, scored.min_score) == (BoostMode::Replace, f32::MAX, None);
+        // Where only the first function that fits counts, the earlier ones guard the later.
+        let mut guards = around.guards.map(Vec::from);
         for function in &mut scored.functions {
             self.replace_vectors(&mut function.filter, around.of_filter()).await?;
             if function.function.reads_vectors() {
                 let must = vec![Query::Boost(scored.query.clone().into(), boost)];
-                let filter = [around.context, std::slice::from_ref(&function.filter)].concat();
+                let filter = [around.context, std::slice::from_ref(&function.filter), self.groups.bounds()].concat();
                 let among = Query::Bool(Bool { must, filter, ..Bool::default() });
                 let depth = around.depth.filter(|_| gives_the_score && around.boost.is_normal());
-                function.function = self.list_values(&function.function, among, depth).await?;
+                let guards = guards.as_deref().unwrap_or_default();
+                function.function = self.list_if_guarded(&function.function, (among, guards), depth).await?;
+            }
+            if let Some(guards) = guards.as_mut().filter(|_| scored.score_mode == ScoreMode::First) {
+                guards.push(none_of(vec![function.filter.clone()]));
             }
         }
         Ok(())
+    }
+
+    async fn list_if_guarded(
+        &self,
+        function: &Function,
+        (among, guards): (Query, &[Query]),
+        depth: Option<usize>,
+    ) -> Result<Function, Error> {
+        let may_try_again = !guards.is_empty() && self.groups.cluster_version() >= ClusterVersion::V11;
+        match self.list_values(function, among.clone(), depth).await {
+            Err(error) if may_try_again && matches!(error.kind, ErrorKind::Script | ErrorKind::IllegalArgument) => {}
+            outcome => return outcome,
+        }
+        // A guard's own functions are tried once, and not in every order of the guards.
+        let mut guards = all_of(guards.into());
+        let once = Surroundings { guards: None, ..Surroundings::shared(std::slice::from_ref(&among)) };
+        self.replace_vectors(&mut guards, once).await?;
+        let guarded = Query::Bool(Bool { must: vec![among], filter: vec![guards], ..Bool::default() });
+        self.list_values(function, guarded, depth).await
     }
 }

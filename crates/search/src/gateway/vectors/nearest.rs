@@ -2,7 +2,7 @@
 //!
 //! The choice is approximate, but follows from the query and the epoch alone:
 //!
-//! 1. If a filter leaves at most [`MAX_EXHAUSTIVE`] vectors, all are compared exactly.
+//! 1. If the filter, or the lack of one, leaves at most [`MAX_EXHAUSTIVE`] vectors, all are compared exactly.
 //! 2. Otherwise the [candidates](super::candidates) are those that it leaves in the closest cells. They are put in the order of the
 //!    bounds that their codes give, and then of their `_seq_no`s.
 //! 3. The first [`Nearest::min_compared`] are compared exactly.
@@ -19,6 +19,7 @@
 use super::super::{Groups, KnownMatch, Searcher};
 use super::candidates::{Candidates, Wanted, bound_of, cell_of, seq_no_of};
 use super::has_vectors;
+use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Cell, Error, ErrorKind, Found, Hit, Nearest, Query, Search, Seq, Target};
 use epochal_vectors::{Codebook, Point};
 use foldhash::HashSet;
@@ -126,7 +127,8 @@ impl<G: Groups> Searcher<'_, G> {
         min_compared: usize,
     ) -> Result<Vec<Neighbour>, Error> {
         let Nearest { target, filter, .. } = nearest;
-        let is_narrowed = *filter != Query::All || self.index.schema.is_nested(target.field);
+        let has_rules_of_11 = self.groups.cluster_version() >= ClusterVersion::V11;
+        let may_compare_all = has_rules_of_11 || *filter != Query::All || self.index.schema.is_nested(target.field);
         let few = if codebook.open().is_empty() { MAX_EXHAUSTIVE } else { 4 * codebook.cell_size() as usize };
         let most = MAX_COMPARED.max(min_compared);
         let wanted = Wanted {
@@ -135,7 +137,7 @@ impl<G: Groups> Searcher<'_, G> {
             filter,
             breadth: f64::from(nearest.breadth) * (k as f64 / USUAL_K).max(1.0).sqrt().sqrt(),
             min_matches: 2 * min_compared + 1,
-            max_exhaustive: min_compared.max(if is_narrowed { few.min(MAX_EXHAUSTIVE) } else { 0 }),
+            max_exhaustive: min_compared.max(if may_compare_all { few.min(MAX_EXHAUSTIVE) } else { 0 }),
             // A second page takes a second scan, so the first has as many as nearly every search compares.
             page: most.min(2 * min_compared),
         };
