@@ -26,6 +26,8 @@ struct Members {
 struct Model<'a> {
     corpus: &'a Corpus,
     codebook: Codebook,
+    /// Its regions, each after when it was made.
+    open: Vec<(u64, Arc<Region>)>,
     /// By their numbers, which are never used again.
     cells: Vec<Members>,
     refiled: usize,
@@ -58,8 +60,7 @@ impl Model<'_> {
     fn tend(&mut self, vectors: usize) {
         let policy = Policy::new(vectors as u64, MIN_CELL_SIZE, DIMENSION, usize::MAX);
         while let Some((place, training)) = self.due(&policy) {
-            let mut open = self.codebook.open().to_vec();
-            let cells = place.map_or(vec![Cell::FIRST], |place| open.remove(place).cells.clone());
+            let cells = place.map_or(vec![Cell::FIRST], |place| self.open.remove(place).1.cells.clone());
             let members = cells.iter().flat_map(|cell| std::mem::take(&mut self.cells[cell.0 as usize]).listings);
             let mut members = Vec::from_iter(members.map(|(listing, ..)| listing as usize));
             fastrand::Rng::with_seed(vectors as u64).shuffle(&mut members);
@@ -69,8 +70,9 @@ impl Model<'_> {
                 self.cells.resize(self.cells.len() + count, Members::default());
                 (self.cells.len() - count..self.cells.len()).map(|number| Cell(number as u32)).collect()
             };
-            open.extend(training.run(SPACE, &sample, name).into_iter().map(Arc::new));
-            self.codebook = Codebook::new(policy.cell_size, open, Vec::new());
+            let regions = training.run(SPACE, &sample, name);
+            self.open.extend(regions.into_iter().map(|region| (self.refiled as u64, Arc::new(region))));
+            self.codebook = Codebook::new(policy.cell_size, self.open.clone(), Vec::new());
             self.file(&members);
             self.refiled += members.len();
         }
@@ -79,9 +81,9 @@ impl Model<'_> {
     /// The best products, and the cells with a match, the codes and the vectors that it took.
     fn search(&self, query: usize, test: Test, breadth: f64) -> (Vec<f32>, [usize; 4]) {
         let vector = &self.corpus.queries[query].vector;
-        let (point, few) = (Point::new(vector), if matches!(test, Test::All) { MIN_COMPARED } else { MAX_EXHAUSTIVE });
+        let (point, few) = (Point::new(vector), MAX_EXHAUSTIVE);
         let (mut rings, estimator) = (
-            Rings::new(&self.codebook, SPACE, &point, breadth, 2 * MIN_COMPARED as u64 + 1),
+            Rings::new(&self.codebook, SPACE, &point, breadth, 2 * MIN_COMPARED as u64 + 1).with_homes(),
             Estimator::new(SPACE, &point),
         );
         let (mut candidates, mut bounds, mut cells, mut count) = (Vec::new(), Vec::new(), 0, 0);
@@ -137,7 +139,8 @@ impl Model<'_> {
 }
 
 pub fn run(corpus: &Corpus, breadths: &[f64]) {
-    let mut model = Model { corpus, codebook: Codebook::default(), cells: vec![Members::default()], refiled: 0 };
+    let mut model =
+        Model { corpus, codebook: Codebook::default(), open: Vec::new(), cells: vec![Members::default()], refiled: 0 };
     for first in (0..corpus.listings).step_by(LOADED_AT_ONCE) {
         let places = first..corpus.listings.min(first + LOADED_AT_ONCE);
         model.file(&Vec::from_iter(places.clone().map(|place| corpus.loaded_at(place))));

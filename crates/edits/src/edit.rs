@@ -12,7 +12,7 @@ use crate::oversight::Oversight;
 use crate::panics::{guarded, read_guarded};
 use crate::prices::{self, GroupRows};
 use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
-use crate::vectors::{NO_ROW, SPLICED_BYTE_COST, VectorFields, Vectors};
+use crate::vectors::{Given, NO_ROW, SPLICED_BYTE_COST, VectorFields, Vectors};
 use crate::{codebook, foresight, scripted};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
@@ -399,6 +399,8 @@ impl<'a> Edit<'a> {
             }
             _ => &[],
         };
+        let given =
+            Given { filings: given, has_lanes: self.head.cluster_version.0 >= epochal_compat::ClusterVersion::V11 };
         let (source, vectors) = match (source, old_vectors) {
             (None, _) => (None, None),
             (source, old) if item.action == Action::Reissue => (source, old.map(|old| old.refiled(given))),

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! A filing's gap is its vector's place in the source. Its cell and its code are those that a gateway has [given](epochal_model::Filings)
-//! for its hash. Failing that, the first vector of a field goes to the first cell, and any others to none.
+//! for its hash. Failing that, it goes to the first cell. Several that are in one cell take its [lanes](Cell::lane) in turn. Before
+//! cluster version 11 there are none, and all but the first go to no cell.
 //!
 //! Whoever reads the document gets its *whole* source, which takes no mapping. So does a write that may touch a vector.
 
@@ -24,7 +25,7 @@ use epochal_source::Analysis;
 use epochal_source::vectors::{self as json, GAP};
 use epochal_store::{ChangeWriter, Damage, Row, Snapshot};
 use epochal_vectors::{Point, floats, put_floats};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{borrow::Cow, ops::Range};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -74,16 +75,26 @@ impl Filing<'_> {
     }
 }
 
+/// What a gateway has said of a write's vectors, and by which rules its epoch files them.
+#[derive(Clone, Copy)]
+pub(crate) struct Given<'a> {
+    pub filings: &'a [model::Filing],
+    pub has_lanes: bool,
+}
+
 /// Puts all of a field's vectors where a gateway wants them, if that has spoken of each. Tells whether it has.
-fn move_all<'a>(own: &mut [Filing<'a>], given: &'a [model::Filing], code_bytes: usize) -> bool {
+fn move_all<'a>(own: &mut [Filing<'a>], given: Given<'a>, code_bytes: usize) -> bool {
+    let Given { filings: given, has_lanes } = given;
     let given = given
         .iter()
         .rev()
         .filter(|it| it.field == own[0].field && (it.cell == Cell::NONE || it.code.len() == code_bytes));
-    let (given, mut taken) = (BTreeMap::from_iter(given.map(|it| (it.hash, it))), BTreeSet::from([Cell::NONE]));
+    let (given, mut taken) = (BTreeMap::from_iter(given.map(|it| (it.hash, it))), BTreeMap::from([(Cell::NONE, 1)]));
     let moved = |filing: &Filing<'a>| {
         let model::Filing { cell, code, .. } = given.get(&filing.hash)?;
-        let (cell, code) = if taken.insert(*cell) { (*cell, &code[..]) } else { (Cell::NONE, &[][..]) };
+        let lane = taken.entry(*cell).and_modify(|lane| *lane += 1).or_insert(0);
+        let has_room = *lane == 0 || has_lanes && ![Cell::NONE, Cell::FIRST].contains(cell);
+        let (cell, code) = if has_room { (cell.lane(*lane), &code[..]) } else { (Cell::NONE, &[][..]) };
         Some(Filing { cell, code, ..*filing })
     };
     let moved = own.iter().map(moved).collect::<Option<Vec<_>>>().filter(|_| taken.len() > 1);
@@ -112,7 +123,7 @@ impl Vectors<'_> {
     }
 
     /// The same, in the cells that a gateway has given.
-    pub fn refiled(&self, given: &[model::Filing]) -> Vectors<'static> {
+    pub fn refiled(&self, given: Given) -> Vectors<'static> {
         let mut filings = self.filings[..HASH_BYTES].to_vec();
         for own in Vec::from_iter(self.filings()).chunk_by_mut(|a, b| a.field == b.field) {
             move_all(own, given, own.iter().map(|filing| filing.code.len()).fold(0, usize::max));
@@ -285,7 +296,7 @@ impl<'a> VectorFields<'a> {
         &self,
         whole: &[u8],
         seq: Seq,
-        (old, given): (Option<&Vectors>, &[model::Filing]),
+        (old, given): (Option<&Vectors>, Given),
         meter: &CostMeter,
     ) -> Result<Option<(Vec<u8>, Vectors<'static>)>, Error> {
         let (mut found, mut stored) = (Vec::<(FieldId, Range<usize>, Vec<f32>)>::new(), Vec::new());
@@ -331,14 +342,19 @@ impl<'a> VectorFields<'a> {
                     let mut own = Vec::from_iter(found.iter().zip(&mut hashes).map(unfiled));
                     let earlier =
                         Vec::from_iter(old.iter().flat_map(|old| old.filings()).filter(|it| it.field == *field));
-                    let code;
+                    let codes;
                     if earlier.iter().map(|it| it.hash).eq(own.iter().map(|it| it.hash)) {
                         own.iter_mut()
                             .zip(earlier)
                             .for_each(|(own, earlier)| *own = Filing { gap: own.gap, ..earlier });
                     } else if !move_all(&mut own, given, Point::code_bytes(first.len())) {
-                        code = Point::new(first).code(None);
-                        own[0] = Filing { cell: Cell::FIRST, code: &code, ..own[0] };
+                        let has_lanes = given.has_lanes && self.schema.is_nested(*field);
+                        let (cell, coded) =
+                            if has_lanes { (Cell::FIRST_OF_OBJECTS, found) } else { (Cell::FIRST, &found[..1]) };
+                        codes = Vec::from_iter(coded.iter().map(|(_, _, vector)| Point::new(vector).code(None)));
+                        for ((own, code), lane) in own.iter_mut().zip(&codes).zip(0..) {
+                            *own = Filing { cell: cell.lane(lane), code, ..*own };
+                        }
                     }
                     own.iter().for_each(|filing| filing.put(&mut filings));
                 }

@@ -11,6 +11,7 @@
 
 use crate::{Epoch, FieldId, IndexId, Seq};
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_vectors::{Cell, Region};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -61,7 +62,7 @@ pub struct Filing {
     pub field: FieldId,
     /// See [`Filing::hash_of`].
     pub hash: u64,
-    /// Its cell. No two vectors of a document have the same in one field, unless that is [`Cell::NONE`].
+    /// Its cell. If several vectors of a document have the same, the partition gives each a [lane](Cell::lane) of it.
     pub cell: Cell,
     /// Its code there.
     pub code: Bytes,
@@ -96,6 +97,9 @@ pub struct Revision {
     pub earlier: Vec<(Seq, Vec<Standing>)>,
     /// The open regions that it adds.
     pub regions: Vec<Region>,
+    /// Whether each nested vector is from now on filed in its nearest cell, whatever its document's others are. Earlier regions
+    /// may lack some of theirs, and are replaced.
+    pub has_lanes: Since<11, bool>,
 }
 
 /// What has become of a region.

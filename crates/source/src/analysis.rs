@@ -102,7 +102,9 @@ impl Analysis {
         }
         vector_codes[first..].sort_unstable_by_key(|it| it.2.number());
         let column = cells.partition_point(|it| it.0 < field)..cells.partition_point(|it| it.0 <= field);
-        cells.splice(column, vector_codes[first..].iter().map(|it| (field, Cell::Number(it.2.number().into()))));
+        // The lanes of a cell share its number.
+        let by_number = vector_codes[first..].chunk_by(|a, b| a.2.number() == b.2.number());
+        cells.splice(column, by_number.map(|lanes| (field, Cell::Number(lanes[0].2.number().into()))));
         // Their gaps are alike, but the next version's vector may be in another cell.
         self.buffers.passed[usize::from(field.0)] = false;
     }

@@ -10,8 +10,8 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 /// A vector is filed in the nearest of the cells of the nearest regions that have so many.
-const CELLS_COMPARED_TO_FILE: usize = 256;
-/// If its document is in so many of the nearest already, a search that would want it finds that.
+pub(crate) const CELLS_COMPARED_TO_FILE: usize = 256;
+/// Without [lanes](Cell::lane), a vector has no cell if its document is in so many of the nearest already.
 const MAX_CELLS_TRIED: usize = 32;
 
 /// No training makes so many cells that the place of one in its region takes more.
@@ -27,7 +27,10 @@ impl Cell {
     /// The cell of every vector that no other has taken. Its codes depend on nothing but their vectors, so a partition can
     /// make them. Every search reads it.
     pub const FIRST: Cell = Cell(0);
-    /// Stands for no cell. A document has one posting in a cell, so some of its vectors may have none, and are found by the others.
+    /// From cluster version 11, the vectors of nested objects go here instead. In the first cell itself, a document has the code of
+    /// only one of them.
+    pub const FIRST_OF_OBJECTS: Cell = Cell::FIRST.lane(1);
+    /// Stands for no cell. Before there were [lanes](Cell::lane), some of a document's vectors could have none.
     pub const NONE: Cell = Cell(u32::MAX);
     /// There are fewer numbers than this.
     pub const NUMBERS: u32 = 1 << 20;
@@ -35,6 +38,12 @@ impl Cell {
     /// No other cell of its codebook has it. It may be used again once the cell has been dropped.
     pub fn number(self) -> u32 {
         self.0 % Cell::NUMBERS
+    }
+
+    /// A document has one posting in a term. So its second vector in a cell goes to lane 1 of that, its third to lane 2, and so on.
+    /// Lane 0 is the cell itself, and all have its number and its centroid.
+    pub const fn lane(self, lane: u32) -> Cell {
+        Cell(self.0.wrapping_add(lane * Cell::NUMBERS))
     }
 
     /// All that have a number.
@@ -84,10 +93,12 @@ impl Region {
 #[derive(Debug, Default)]
 pub struct Codebook {
     /// The open ones come first.
-    regions: Vec<Arc<Region>>,
+    pub(crate) regions: Vec<Arc<Region>>,
     open: usize,
+    /// When each was.
+    pub(crate) made: Vec<u64>,
     /// Theirs, one after another.
-    centroids: Vec<u8>,
+    pub(crate) centroids: Vec<u8>,
     /// All its cells, by their numbers.
     numbered: Vec<Cell>,
     /// Those of the open regions, and how many vectors they were trained to have each.
@@ -96,14 +107,14 @@ pub struct Codebook {
 }
 
 impl Codebook {
-    /// Of some regions, in the order in which they win ties.
-    pub fn new(cell_size: u32, open: Vec<Arc<Region>>, retired: Vec<Arc<Region>>) -> Codebook {
-        let open_cells = open.iter().map(|region| region.cells.len()).sum();
-        let (open, regions) = (open.len(), [open, retired].concat());
+    /// Of some regions, in the order in which they win ties. Each comes after when it was made, by any measure that rises.
+    pub fn new(cell_size: u32, open: Vec<(u64, Arc<Region>)>, retired: Vec<(u64, Arc<Region>)>) -> Codebook {
+        let open_cells = open.iter().map(|(_, region)| region.cells.len()).sum();
+        let (open, (made, regions)) = (open.len(), open.into_iter().chain(retired).collect::<(_, Vec<_>)>());
         let centroids = regions.iter().flat_map(|region| &region.centroid).copied().collect();
         let mut numbered = Vec::from_iter(regions.iter().flat_map(|region| &region.cells).copied());
         numbered.sort_unstable_by_key(|cell| cell.number());
-        Codebook { regions, open, centroids, numbered, open_cells, cell_size }
+        Codebook { regions, open, made, centroids, numbered, open_cells, cell_size }
     }
 
     /// The regions that take new vectors.
@@ -132,7 +143,7 @@ impl Codebook {
         found.ok().map(|place| self.numbered[place]).or((number == Cell::FIRST.number()).then_some(Cell::FIRST))
     }
 
-    /// The cell that a vector belongs in, and its code there. Other vectors of its document have `taken` some.
+    /// The cell that a vector belongs in, and its code there. Without lanes, other vectors of its document have `taken` some.
     pub fn file(&self, space: Space, point: &Point, taken: &[Cell]) -> (Cell, Vec<u8>) {
         let mut order = Order::among(self, self.open, space.of_cells(), point);
         order.compare(CELLS_COMPARED_TO_FILE);

@@ -20,6 +20,7 @@
 
 mod codebook;
 mod codes;
+mod homes;
 mod point;
 mod rings;
 mod rotation;

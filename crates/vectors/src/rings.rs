@@ -5,6 +5,8 @@
 //! narrowness: one that leaves a hundredth has three times as many read, and a thirtieth of the codes. While they seem too few,
 //! another ring follows.
 //!
+//! Vectors that were filed before those cells were made may lie in others. The first ring can have [those](Rings::with_homes) too.
+//!
 //! A filter is *far* from the query if its matches grow denser further out, as those of an unrelated category do. The centroids then
 //! tell little of which are nearest, so the rings go on until they have as many codes as a search without a filter reads.
 //!
@@ -45,6 +47,8 @@ pub struct Rings<'a> {
     first_matches: Option<u64>,
     cell_size: f64,
     min_matches: u64,
+    /// The first ring has these, wherever they come in the order. They ascend.
+    homes: Vec<(Cell, f32)>,
 }
 
 impl<'a> Rings<'a> {
@@ -58,7 +62,20 @@ impl<'a> Rings<'a> {
             first_matches: None,
             cell_size: codebook.cell_size.into(),
             min_matches,
+            homes: Vec::new(),
         }
+    }
+
+    /// The same, but the first ring has every cell in which a vector that equals the query can be.
+    pub fn with_homes(self) -> Rings<'a> {
+        let mut homes = self.order.codebook.homes(self.order.space, self.order.point);
+        homes.sort_unstable_by_key(|&(cell, _)| cell);
+        Rings { homes, ..self }
+    }
+
+    /// Those that it has been [given](Self::with_homes).
+    pub fn homes(&self) -> impl Iterator<Item = Cell> {
+        self.homes.iter().map(|&(cell, _)| cell)
     }
 
     /// The next ring, given the matches in all the earlier ones. It is empty if there is none. Each cell comes with the cosine
@@ -78,11 +95,14 @@ impl<'a> Rings<'a> {
             return ring;
         };
         self.order.compare(COMPARED_FOR_A_CELL.saturating_mul(wanted));
+        let is_first = self.taken == 0;
+        ring.extend(self.homes.iter().filter(|_| is_first));
         while self.taken < wanted
             && let Some(next) = self.order.next()
         {
-            ring.push((next.cell, next.cosine));
-            self.taken += usize::from(next.is_open);
+            let is_new = self.homes.binary_search_by_key(&next.cell, |&(cell, _)| cell).is_err();
+            ring.extend(is_new.then_some((next.cell, next.cosine)));
+            self.taken += usize::from(next.is_open && (is_new || is_first));
         }
         self.taken = wanted;
         ring

@@ -42,19 +42,26 @@ pub struct Training {
     pub members: u64,
     /// How many cells to make of them. With none, they go to other regions.
     pub cells: usize,
+    /// How many regions to make of those.
+    regions: usize,
 }
 
 impl Policy {
     /// For a field with so many vectors, whose cells are at least so long, and whose trainings may take so much memory.
     pub fn new(vectors: u64, least_size: u32, dimension: usize, max_bytes: usize) -> Policy {
         let cell_size = least_size.max((SIZE_FOR_A_ROOT * (vectors as f64).sqrt()) as u32);
-        let fitting = max_bytes / Training { members: 0, cells: 1 }.bytes(dimension);
+        let fitting = max_bytes / Training { members: 0, cells: 1, regions: 1 }.bytes(dimension);
         // With fewer, the successors of a region could be as overlong as it was, for ever.
         Policy { cell_size, max_cells: MAX_CELLS.min(MAX_VALUES / dimension).min(fitting).max(MIN_CELLS) }
     }
 
-    fn training(&self, members: u64) -> Training {
-        Training { members, cells: self.max_cells.min((members / u64::from(self.cell_size)) as usize) }
+    /// For some cells with so many vectors, whether or not they are due.
+    pub fn training(&self, members: u64) -> Training {
+        let wanted = (members / u64::from(self.cell_size)) as usize;
+        let cells = self.max_cells.min(wanted);
+        // One region with far too few cells would be due at once, and come out the same again. Two get more cells in their turn.
+        let least = if wanted >= 2 * cells { 2 } else { 1 };
+        Training { members, cells, regions: cells.div_ceil(CELLS_IN_A_REGION).max(least).min(cells) }
     }
 
     /// Set if the first cell, with so many vectors, is due. Beside open regions it never is, but is emptied into them.
@@ -105,7 +112,7 @@ impl Training {
                 centroids: cells.into_iter().flat_map(|(centroid, _)| centroid).collect(),
             }
         };
-        k_means(space, &all, self.cells.div_ceil(CELLS_IN_A_REGION)).into_iter().map(region).collect()
+        k_means(space, &all, self.regions).into_iter().map(region).collect()
     }
 }
 

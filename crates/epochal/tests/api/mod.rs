@@ -32,6 +32,7 @@ mod no_room;
 mod omissions;
 mod options;
 mod overload;
+mod own_vectors;
 mod paging;
 mod parameters;
 mod pins;

@@ -1,5 +1,6 @@
 //! One codebook as of one revision.
 
+use epochal_compat::Since;
 use epochal_model::{Account, Cell, Epoch, Error, ErrorKind, NewRevision, Pool, Revision, Seq, Standing};
 use epochal_routes::messages::StoredRevision;
 use epochal_routes::{decode, encode};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 /// The regions that one revision added. Editions share them.
 struct Page {
     regions: Vec<Arc<Region>>,
+    has_lanes: bool,
     _account: Account,
 }
 
@@ -21,6 +23,8 @@ pub(crate) struct Edition {
     pub written: Epoch,
     pub lease: Option<u64>,
     pub codebook: Arc<Codebook>,
+    /// See [`Revision::has_lanes`].
+    pub has_lanes: bool,
     /// By their seqs.
     pages: BTreeMap<Seq, (Arc<Page>, Vec<Standing>)>,
 }
@@ -38,12 +42,13 @@ impl Reading {
     /// Takes the next revision, and gives the edition if that is the newest.
     pub fn take(&mut self, stored: &StoredRevision, newest: Seq, pool: &Arc<Pool>) -> Result<Option<Edition>, Error> {
         let misfit = || ErrorKind::Unavailable.because("the revisions of a codebook do not fit together");
-        let Revision { cell_size, lease, mut earlier, regions } = decode(&stored.encoded).map_err(|_| misfit())?;
+        let Revision { cell_size, lease, mut earlier, regions, has_lanes: Since(has_lanes) } =
+            decode(&stored.encoded).map_err(|_| misfit())?;
         // No search could do without it, so others have to make room.
         let account = pool.open();
         account.overdraw(regions.iter().map(Region::bytes).sum());
         earlier.push((stored.seq, vec![Standing::Open; regions.len()]));
-        let page = Page { regions: regions.into_iter().map(Arc::new).collect(), _account: account };
+        let page = Page { regions: regions.into_iter().map(Arc::new).collect(), has_lanes, _account: account };
         self.pages.insert(stored.seq, page.into());
         if stored.seq != newest {
             return Ok(None);
@@ -53,10 +58,10 @@ impl Reading {
             let page = self.pages.get(&seq).filter(|page| page.regions.len() == standings.len()).ok_or_else(misfit)?;
             for (region, standing) in page.regions.iter().zip(&mut standings) {
                 match standing {
-                    Standing::Open => open.push(region.clone()),
+                    Standing::Open => open.push((seq, region.clone())),
                     Standing::Retired(since) => {
                         since.get_or_insert(stored.epoch);
-                        retired.push(region.clone());
+                        retired.push((seq, region.clone()));
                     }
                     Standing::Dropped => {}
                 }
@@ -64,7 +69,7 @@ impl Reading {
             pages.insert(seq, (page.clone(), standings));
         }
         let codebook = Codebook::new(cell_size, open, retired).into();
-        Ok(Some(Edition { seq: Some(newest), written: stored.epoch, lease: Some(lease), codebook, pages }))
+        Ok(Some(Edition { seq: Some(newest), written: stored.epoch, lease: Some(lease), codebook, has_lanes, pages }))
     }
 }
 
@@ -76,12 +81,19 @@ pub(super) struct Changes<'a> {
     pub cell_size: u32,
     /// It counts only for the first.
     pub lease: u64,
+    pub has_lanes: bool,
 }
 
 impl Edition {
     /// The last epoch in which filings by it are valid, if it was that of this one.
     pub fn valid_until(&self, epoch: Epoch) -> Epoch {
         Epoch(epoch.0.saturating_add(self.lease.unwrap_or(0)))
+    }
+
+    /// How many of the open regions are older than its lanes. They come first.
+    pub fn open_without_lanes(&self) -> usize {
+        let older = self.pages.values().filter(|(page, _)| !page.has_lanes);
+        older.flat_map(|(_, standings)| standings).filter(|standing| **standing == Standing::Open).count()
     }
 
     /// The retired regions that no vector can be filed in after this epoch, and that it has none in.
@@ -93,7 +105,10 @@ impl Edition {
         closed.filter(|region| region.cells.iter().all(|&cell| is_empty(cell))).collect()
     }
 
-    pub(super) fn revised(&self, Changes { retired, dropped, added, cell_size, lease }: Changes) -> NewRevision {
+    pub(super) fn revised(
+        &self,
+        Changes { retired, dropped, added, cell_size, lease, has_lanes }: Changes,
+    ) -> NewRevision {
         let standing = |(region, &standing): (&Arc<Region>, &Standing)| match standing {
             _ if retired.is_some_and(|it| Arc::ptr_eq(it, region)) => Standing::Retired(None),
             _ if dropped.iter().any(|it| Arc::ptr_eq(it, region)) => Standing::Dropped,
@@ -106,7 +121,13 @@ impl Edition {
         let earlier =
             Vec::from_iter(revised.filter(|(_, standings)| standings.iter().any(|it| *it != Standing::Dropped)));
         let kept = earlier.iter().map(|&(seq, _)| seq).collect();
-        let revision = Revision { cell_size, lease: self.lease.unwrap_or(lease), earlier, regions: added };
+        let revision = Revision {
+            cell_size,
+            lease: self.lease.unwrap_or(lease),
+            earlier,
+            regions: added,
+            has_lanes: Since(has_lanes),
+        };
         NewRevision { after: self.seq, kept, encoded: encode(&revision) }
     }
 }

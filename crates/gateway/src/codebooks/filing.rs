@@ -7,7 +7,7 @@ use crate::Shared;
 use crate::write::Stretch;
 use epochal_compat::Since;
 use epochal_coordinator::Target;
-use epochal_model::{Epoch, FieldId, Filing, Filings, Index, IndexId, Space, VectorExtras, Write};
+use epochal_model::{Cell, Epoch, FieldId, Filing, Filings, Index, IndexId, Space, VectorExtras, Write};
 use epochal_platform::in_proportion_to;
 use epochal_vectors::{Point, put_floats};
 use std::collections::BTreeMap;
@@ -33,7 +33,8 @@ impl Edition {
         let (mut taken, mut stored) = (Vec::new(), Vec::new());
         let file = |vector| {
             let (cell, code) = self.codebook.file(space, &Point::new(vector), &taken);
-            taken.push(cell);
+            let cell = if self.has_lanes && cell == Cell::FIRST { Cell::FIRST_OF_OBJECTS } else { cell };
+            taken.extend((!self.has_lanes).then_some(cell));
             stored.clear();
             put_floats(vector, &mut stored);
             Filing { field, hash: Filing::hash_of(&stored), cell, code: code.into() }

@@ -8,6 +8,7 @@ use super::edition::{Changes, Edition};
 use super::filing::{WORK_FOR_A_DIMENSION, attach};
 use super::refiling::empty_cells;
 use crate::{Gateway, ReadOptions, Reader};
+use epochal_compat::ClusterVersion;
 use epochal_model::{
     Cell, Change, Epoch, Error, Expect, FieldId, Index, IndexId, Seq, Space, Term, VectorExtras, Write, codebook_id,
 };
@@ -60,6 +61,11 @@ impl Tended {
         (VALUES_AT_ONCE / self.dimension / if self.is_nested { USUAL_NESTED_VECTORS } else { 1 }).max(1)
     }
 
+    /// Those of the vectors that no region has taken.
+    fn first_cells(&self) -> &'static [Cell] {
+        if self.is_nested { &[Cell::FIRST, Cell::FIRST_OF_OBJECTS] } else { &[Cell::FIRST] }
+    }
+
     /// It fails for an epoch that lacks the index or the field.
     pub fn index_in(&self, reader: &Reader) -> Result<Arc<Index>, Error> {
         let is_it = |index: &Arc<Index>| index.id == self.index && index.schema.fields.len() > self.field.0.into();
@@ -74,11 +80,11 @@ impl Tended {
 /// How a field's vectors lie in its cells.
 #[derive(Clone, Copy, Debug)]
 pub struct CodebookState {
-    /// All of them. Of a document's several, some may be in no cell, and do not count.
+    /// All that are in a cell.
     pub vectors: u64,
     /// The cells that take new vectors.
     pub cells: usize,
-    /// The most vectors that any cell has.
+    /// The most vectors that any cell has. Here and in the backlog, those of one document in one cell count as one.
     pub longest_cell: u64,
     /// The vectors that are to be moved to other cells. Searches find them meanwhile, but read more codes.
     pub backlog: u64,
@@ -89,6 +95,9 @@ struct Survey {
     index: Arc<Index>,
     epoch: Epoch,
     edition: Arc<Edition>,
+    /// Whether its next revision is to have those.
+    has_lanes: bool,
+    /// In documents, however many lanes those take.
     lengths: BTreeMap<Cell, u64>,
     policy: Policy,
     /// The cells that are to be emptied, and have any vector.
@@ -101,25 +110,30 @@ impl Survey {
     async fn take(reader: &Reader, of: Tended) -> Result<Survey, Error> {
         let (index, host) = (of.index_in(reader)?, &reader.gateway.host);
         let edition = reader.edition(&index, of.field).await?;
-        let (codebook, cells) = (&edition.codebook, Vec::from_iter(edition.codebook.cells()));
+        let (codebook, has_lanes) =
+            (&edition.codebook, of.is_nested && reader.cluster_version() >= ClusterVersion::V11);
+        let cells = Vec::from_iter(codebook.cells().chain(of.is_nested.then_some(Cell::FIRST_OF_OBJECTS)));
         let lengths = reader.cell_lengths(&index, of.field, &cells).await?;
         // A document counts once in a cell, however many vectors it has. While there are few cells, that hides their need to grow.
         let least_size = host.limit(MIN_CELL_SIZE as usize >> u8::from(of.is_nested)).max(SMALLEST_CELL) as u32;
         let policy = Policy::new(lengths.iter().sum(), least_size, of.dimension, host.memory() / PARTS_OF_MEMORY);
         let lengths = BTreeMap::from_iter(cells.into_iter().zip(lengths));
 
-        let first = Some(Cell::FIRST).filter(|_| !codebook.open().is_empty());
+        let first = of.first_cells().iter().copied().filter(|_| !codebook.open().is_empty());
         let retired = codebook.retired().iter().flat_map(|region| &region.cells).copied();
         let leaving = Vec::from_iter(retired.chain(first).filter(|cell| lengths[cell] > 0));
         let waiting = leaving.iter().map(|cell| lengths[cell]).sum();
+        let outdated = if has_lanes { edition.open_without_lanes() } else { 0 };
         let of_regions = codebook.open().iter().enumerate().filter_map(|(place, region)| {
             let own = Vec::from_iter(region.cells.iter().map(|cell| lengths[cell]));
-            Some((Some(place), policy.for_region(region, &own, waiting)?))
+            let anew = (place < outdated).then(|| policy.training(own.iter().sum()));
+            Some((Some(place), anew.or_else(|| policy.for_region(region, &own, waiting))?))
         });
-        let of_first = policy.for_first_cell(codebook, lengths[&Cell::FIRST]).map(|training| (None, training));
+        let in_first = of.first_cells().iter().map(|cell| lengths[cell]).sum();
+        let of_first = policy.for_first_cell(codebook, in_first).map(|training| (None, training));
         let mut due = Vec::from_iter(of_regions.chain(of_first));
         due.sort_by_key(|(_, training)| training.members);
-        Ok(Survey { index, epoch: reader.epoch(), edition, lengths, policy, leaving, due })
+        Ok(Survey { index, epoch: reader.epoch(), edition, has_lanes, lengths, policy, leaving, due })
     }
 
     fn backlog(&self) -> u64 {
@@ -136,7 +150,11 @@ impl Reader {
         for of in Tended::all_of(index) {
             let survey = Survey::take(self, of).await?;
             let (lengths, open) = (survey.lengths.values().copied(), survey.edition.codebook.open());
-            let (vectors, longest_cell) = (lengths.clone().sum(), lengths.max().unwrap_or(0));
+            let (mut vectors, longest_cell) = (lengths.clone().sum(), lengths.max().unwrap_or(0));
+            if survey.has_lanes {
+                let cells = Vec::from_iter(survey.lengths.keys().copied().filter(|&cell| cell != Cell::FIRST));
+                vectors += self.vectors_in_further_lanes(index, of.field, &cells).await?;
+            }
             let cells = open.iter().map(|region| region.cells.len()).sum();
             states.push((of.field, CodebookState { vectors, cells, longest_cell, backlog: survey.backlog() }));
         }
@@ -185,7 +203,7 @@ pub(crate) async fn run(gateway: &Gateway) {
 /// Gives the epoch that it looked at, unless more should be done at once. After a failure, nothing is trained while vectors wait.
 async fn round(gateway: &Gateway, of: Tended, has_failed: bool) -> Result<Option<Epoch>, Error> {
     let survey = gateway.read(Tended::FRESH, |reader| async move { Survey::take(&reader, of).await }).await?.value;
-    let Survey { index, epoch, edition, lengths, policy, leaving, due } = &survey;
+    let Survey { index, epoch, edition, has_lanes, lengths, policy, leaving, due } = &survey;
     let dropped = edition.droppable(*epoch, |cell| lengths[&cell] == 0);
     let next = due.last().filter(|_| !has_failed || leaving.is_empty());
     let mut leaving = leaving.clone();
@@ -193,13 +211,19 @@ async fn round(gateway: &Gateway, of: Tended, has_failed: bool) -> Result<Option
         let retired = next.and_then(|(place, _)| Some(&edition.codebook.open()[(*place)?]));
         let mut added = Vec::new();
         if let Some(&(_, training)) = next {
-            let cells = retired.map_or(&[Cell::FIRST][..], |region| &region.cells);
+            let cells = retired.map_or(of.first_cells(), |region| &region.cells);
             added = train(gateway, of, &survey, cells, training).await?;
             leaving.extend(cells.iter().filter(|cell| lengths[cell] > 0));
         }
         let lease = gateway.0.host.limit(LEASE).max(SHORTEST_LEASE) as u64;
-        let revision =
-            edition.revised(Changes { retired, dropped: &dropped, added, cell_size: policy.cell_size, lease });
+        let revision = edition.revised(Changes {
+            retired,
+            dropped: &dropped,
+            added,
+            cell_size: policy.cell_size,
+            lease,
+            has_lanes: *has_lanes,
+        });
         let mut write = Write { expect: Expect::Same(index.id), ..Write::reissue(&index.name, codebook_id(of.field)) };
         attach(&mut write, VectorExtras::Revision(revision));
         if gateway.write(vec![write], None, TIMEOUT).await?.remove(0).result?.change == Change::Noop {

@@ -23,7 +23,7 @@ impl Reader {
         self.gateway.edition((index.id, field), self.epoch, self.partitions()?).await?.ok_or_else(|| self.outlive())
     }
 
-    /// How many vectors each of some cells has. Like the next two, it takes no notice of a key or a restore, and is
+    /// How many vectors each of some cells has. Like the next three, it takes no notice of a key or a restore, and is
     /// not counted among the clients' searches.
     pub(crate) async fn cell_lengths(&self, index: &Index, field: FieldId, cells: &[Cell]) -> Result<Vec<u64>, Error> {
         let (groups, names) = (IndexAtEpoch::new(self, index, None), Vec::from_iter(cells.iter().map(|it| it.name())));
@@ -31,6 +31,19 @@ impl Reader {
         let lengths = Box::pin(epochal_search::frequencies(&groups, estimates, index, field, &names, wanted)).await;
         self.attempt.timeline.discard();
         lengths
+    }
+
+    /// How many more they have, beyond one of each document.
+    pub(crate) async fn vectors_in_further_lanes(
+        &self,
+        index: &Index,
+        field: FieldId,
+        cells: &[Cell],
+    ) -> Result<u64, Error> {
+        let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
+        let count = Box::pin(epochal_search::vectors_in_further_lanes(&groups, estimates, index, field, cells)).await;
+        self.attempt.timeline.discard();
+        count
     }
 
     /// The newest versions below a seq that have a vector in some cells, and are in some slots.

@@ -8,45 +8,75 @@ use std::collections::BTreeMap;
 pub struct Cells<'a> {
     history: &'a CellHistory,
     epoch: Epoch,
-    /// Each with whether it is open. Those come first.
-    regions: Vec<(&'a Region, bool)>,
+    /// Each with whether it is open, and the seq that made it. The open ones come first.
+    regions: Vec<(&'a Region, bool, u64)>,
     size: f64,
 }
 
 impl<'a> Cells<'a> {
     pub fn at(history: &'a CellHistory, epoch: u64) -> Cells<'a> {
         let mut cells = Cells { history, epoch: Epoch(epoch), regions: Vec::new(), size: 0.0 };
-        if let Some((_, revision)) = history.revisions.values().rfind(|(written, _)| written.0 <= epoch) {
-            let earlier =
-                revision.earlier.iter().flat_map(|(seq, all)| history.revisions[seq].1.regions.iter().zip(all));
-            let all = earlier.chain(revision.regions.iter().map(|region| (region, &Standing::Open)));
-            cells.regions.extend(all.filter(|it| *it.1 != Standing::Dropped).map(|it| (it.0, *it.1 == Standing::Open)));
-            cells.regions.sort_by_key(|(_, is_open)| !is_open);
+        if let Some((&last, (_, revision))) = history.revisions.iter().rfind(|(_, (written, _))| written.0 <= epoch) {
+            let own = (last, vec![Standing::Open; revision.regions.len()]);
+            for (seq, standings) in revision.earlier.iter().chain([&own]) {
+                let all = history.revisions[seq].1.regions.iter().zip(standings);
+                cells.regions.extend(
+                    all.filter(|it| *it.1 != Standing::Dropped).map(|it| (it.0, *it.1 == Standing::Open, *seq)),
+                );
+            }
+            cells.regions.sort_by_key(|(_, is_open, _)| !is_open);
             cells.size = revision.cell_size.into();
         }
         cells
     }
 
-    /// The cell of a document's vector, with its centroid. The codebook must still have it.
+    /// The cell of a document's vector, with its centroid, whatever lane of that it is in. The codebook must still have it.
     pub fn of(&self, id: &str, place: usize) -> (Cell, Option<&'a [u8]>) {
         let mut versions = self.history.versions.range((id.into(), Epoch(0), 0)..=(id.into(), self.epoch, u64::MAX));
-        let cell = *versions.next_back().and_then(|(_, cells)| cells.get(&place)).expect("a vector has been filed");
-        let centroid = |&(region, _): &(&'a Region, bool)| {
+        let all = versions.next_back().expect("a vector has been filed").1;
+        let lane = all[&place];
+        let earlier = all.range(..place).filter(|(_, other)| other.number() == lane.number()).count() as u32;
+        let cell = Cell(lane.0.wrapping_sub(earlier * Cell::NUMBERS));
+        let centroid = |&(region, ..): &(&'a Region, bool, u64)| {
             Some(region.centroid_of(region.cells.iter().position(|it| *it == cell)?))
         };
         let centroid = self.regions.iter().find_map(centroid);
         assert!(
-            [Cell::FIRST, Cell::NONE].contains(&cell) || centroid.is_some(),
+            [Cell::FIRST, Cell::FIRST_OF_OBJECTS].contains(&cell) || centroid.is_some(),
             "at epoch {}, {id} is in {cell:?}, which was dropped",
             self.epoch
         );
-        (cell, centroid)
+        (if centroid.is_some() { cell } else { Cell::FIRST }, centroid)
+    }
+
+    /// Those that fewer than three are nearer than, in their own region and in the nearer ones that are open and no newer.
+    fn homes(&self, space: Space, query: &Point) -> BTreeMap<Cell, f32> {
+        let closeness = |centroid: &[u8]| {
+            let mut one = Vec::new();
+            query.append_closeness(if space == Space::Cosine { space } else { Space::L2 }, centroid, &mut one);
+            one[0]
+        };
+        let cells_of =
+            |region: &Region| Vec::from_iter((0..region.cells.len()).map(|it| closeness(region.centroid_of(it))));
+        let mut homes = BTreeMap::new();
+        for &(region, _, made) in &self.regions {
+            let is_nearer = |other: &Region| closeness(&other.centroid).0 > closeness(&region.centroid).0;
+            let elders = self.regions.iter().filter(|it| it.1 && it.2 <= made && is_nearer(it.0));
+            let (rivals, own) = (Vec::from_iter(elders.flat_map(|it| cells_of(it.0))), cells_of(region));
+            for (place, &(near, cosine)) in own.iter().enumerate().filter(|_| rivals.len() < 256) {
+                let ties = own[..place].iter().filter(|it| it.0 == near).count();
+                if ties + rivals.iter().chain(&own).filter(|it| it.0 > near).count() < 3 {
+                    homes.insert(region.cells[place], cosine);
+                }
+            }
+        }
+        homes
     }
 
     /// Whether a document's first vector is in an open cell.
     pub fn is_settled(&self, id: &str) -> bool {
         let (cell, _) = self.of(id, 0);
-        self.regions.iter().any(|(region, is_open)| *is_open && region.cells.contains(&cell))
+        self.regions.iter().any(|(region, is_open, _)| *is_open && region.cells.contains(&cell))
     }
 
     /// A filter that leaves no more has all compared.
@@ -74,7 +104,7 @@ impl<'a> Cells<'a> {
         };
         let mut regions = Vec::from_iter(self.regions.iter().enumerate());
         regions.sort_by(|a, b| closeness(&b.1.0.centroid).0.total_cmp(&closeness(&a.1.0.centroid).0));
-        let open = |(region, is_open): &(&Region, bool)| if *is_open { region.cells.len() } else { 0 };
+        let open = |(region, is_open, _): &(&Region, bool, u64)| if *is_open { region.cells.len() } else { 0 };
         let usual = (1.125 * (self.regions.iter().map(open).sum::<usize>() as f64).sqrt()).max(16.0);
         let first = (usual * (k as f64 / 10.0).max(1.0).sqrt().sqrt()).ceil();
 
@@ -82,7 +112,7 @@ impl<'a> Cells<'a> {
         let mut in_first = None;
         loop {
             let (mut compared, mut cells) = (0, Vec::new());
-            for &(number, whole @ &(region, is_open)) in &regions {
+            for &(number, whole @ &(region, is_open, _)) in &regions {
                 if compared < 32 * wanted as usize {
                     compared += open(whole);
                     let cell = |(place, &cell)| (closeness(region.centroid_of(place)), (number, place), cell, is_open);
@@ -95,6 +125,9 @@ impl<'a> Cells<'a> {
                     open_read += 1.0;
                 }
             }
+            if in_first.is_none() {
+                read.extend(self.homes(space, query));
+            }
             let found = matches.iter().filter(|cell| read.contains_key(cell)).count() as f64;
             let by_share = first * (self.size * wanted / found).sqrt().sqrt() / wanted;
             let is_far = found > 2.0 * *in_first.get_or_insert(found) * wanted / first;
@@ -105,9 +138,9 @@ impl<'a> Cells<'a> {
             }
             wanted = (wanted * (1.25 * lack).min(if is_far { 1.5 } else { 4.0 })).ceil();
         }
-        if is_narrow && 4.0 * in_first.unwrap() < matches.iter().filter(|&&cell| cell != Cell::NONE).count() as f64 {
+        if is_narrow && 4.0 * in_first.unwrap() < matches.len() as f64 {
             let mut cells = Vec::new();
-            for (region, _) in &self.regions {
+            for (region, ..) in &self.regions {
                 let all = region.cells.iter().enumerate().filter(|(_, cell)| matches.contains(cell));
                 cells.extend(all.map(|(place, &cell)| (closeness(region.centroid_of(place)), cell)));
             }

@@ -1,9 +1,10 @@
 //! What a search of vectors must find, worked out the slow way from all the documents. The rule is that of `docs/vectors.md`.
 
 use super::cells::Cells;
-use epochal_vectors::{Cell, Estimator, Point, Space};
+use epochal_vectors::{Estimator, Point, Space};
 use serde_json::{Value as Json, json};
-use std::{collections::BTreeMap, rc::Rc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 /// Each document's `_seq_no` and source.
 pub type Documents = BTreeMap<String, (u64, Rc<Json>)>;
@@ -176,12 +177,13 @@ impl Question {
             if scores.len() <= least_compared.max(cells.few()) {
                 return best_of(&mut scores.keys().copied()).into_iter().collect();
             }
-            let matches = Vec::from_iter(postings.iter().map(|(.., (cell, _))| *cell));
+            let in_cells = BTreeSet::from_iter(postings.iter().map(|(id, _, (cell, _))| (id, *cell)));
+            let matches = Vec::from_iter(in_cells.into_iter().map(|(_, cell)| cell));
             let is_narrow = self.has_terms && scores.len() <= cells.narrow();
             let read = cells.read((space, &query), k, 2 * least_compared + 1, (&matches, is_narrow));
             let mut all = Vec::new();
             for (id, point, (cell, centroid)) in postings.iter().filter(|it| read.contains_key(&it.2.0)) {
-                let mut bound = Vec::from_iter((self.is_nested && *cell == Cell::FIRST).then_some(f64::MAX));
+                let mut bound = Vec::new();
                 estimator.append_bounds(read[cell], &point.code(*centroid), &mut bound);
                 all.push((bound[0], documents[*id].0, *id));
             }

@@ -20,7 +20,7 @@ fn train(space: Space, points: &[Point]) -> Codebook {
     let policy = Policy::new(0, SIZE, 1, usize::MAX);
     let (training, mut last) = (policy.for_first_cell(&Codebook::default(), points.len() as u64).unwrap(), 0);
     let name = |cells: usize| Vec::from_iter((0..cells).map(|_| Cell((last += 1, last).1)));
-    Codebook::new(SIZE, training.run(space, points, name).into_iter().map(Arc::new).collect(), Vec::new())
+    Codebook::new(SIZE, training.run(space, points, name).into_iter().map(|it| (0, Arc::new(it))).collect(), Vec::new())
 }
 
 #[test]
@@ -60,8 +60,9 @@ fn rings_without_a_match_come_to_every_cell_once_and_none_is_filed_in_a_retired_
     let points = Vec::from_iter(clustered(&mut Rng::with_seed(5), 8, 9000).iter().map(|vector| Point::new(vector)));
     let trained = train(Space::L2, &points);
     let (open, retired) = trained.open().split_at(5);
-    let codebook = Codebook::new(SIZE, open.into(), retired.into());
-    let mut rings = Rings::new(&codebook, Space::L2, &points[0], 1.0, 1);
+    let in_turn = |regions: &[Arc<Region>]| (0..).zip(regions.iter().cloned()).collect();
+    let codebook = Codebook::new(SIZE, in_turn(open), in_turn(retired));
+    let mut rings = Rings::new(&codebook, Space::L2, &points[0], 1.0, 1).with_homes();
     let rings = std::iter::from_fn(|| Some(rings.next(0)).filter(|ring| !ring.is_empty()));
     let mut cells = Vec::from_iter(rings.flatten().map(|(cell, _)| cell));
     cells.sort_unstable();

@@ -1,4 +1,5 @@
 mod codebooks;
+mod growth;
 
 use super::*;
 use fastrand::Rng;

@@ -4,16 +4,20 @@
 //! leave nothing in most cells. A *census* then counts its matches by their cells, which every row has as a column. That tells
 //! all the rings at once, and only the cells that have a match are read. Both ways give the same candidates.
 //! A [narrow](Rings::narrow) filter on terms always has a census, which its [last ring](Rings::last) goes by.
+//!
+//! The rings count a document once in a cell. The further [lanes](Cell::lane) of all their cells are read at the end.
 
 use super::super::{Groups, Searcher, holds_throughout};
 use super::all_of;
 use crate::order::compare_hits;
+use epochal_compat::ClusterVersion;
 use epochal_model::{
     Account, Aggregated, Aggregation, BucketOrder, Cell, Error, Found, Hit, Nearness, Query, Search, SortBy, SortKey,
     SortMode, Target, TermsAggregation, Total, Value, number,
 };
 use epochal_vectors::{Codebook, Estimator, Point, Rings};
 use foldhash::HashMap;
+use futures::future::try_join;
 use std::sync::Arc;
 
 /// The census of a filter without lists scans every document. For those of so many cells, that costs what it does to read one cell.
@@ -23,6 +27,7 @@ const MEMORY_FOR_A_CANDIDATE: usize = 256;
 const MEMORY_FOR_A_CELL: usize = 512;
 /// One search reads no more, since each of its steps holds all of their lists.
 const MAX_CELLS_AT_ONCE: usize = 2048;
+const UNCODED_AT_ONCE: usize = 4096;
 
 /// What to look for.
 #[derive(Clone, Copy)]
@@ -47,6 +52,11 @@ pub(super) struct Candidates<'a> {
     pub hits: Vec<Hit>,
     /// Whether these are all that the filter leaves, and no more than [`Wanted::max_exhaustive`].
     pub are_few: bool,
+    /// Whether the first cell has documents with nested vectors from before there were lanes. They are not among the candidates.
+    pub has_uncoded: bool,
+    has_lanes: bool,
+    /// The first cell, and the query's [homes](Rings::with_homes).
+    homes: Vec<Cell>,
     /// The cells that may have any, and how many there are in those.
     cells: Vec<(Cell, f32)>,
     matches: u64,
@@ -92,7 +102,20 @@ impl<'a> Candidates<'a> {
     ) -> Result<Candidates<'a>, Error> {
         let account = searcher.groups.account().part();
         account.charge(MEMORY_FOR_A_CANDIDATE * wanted.page.max(wanted.max_exhaustive))?;
-        let mut this = Candidates { wanted, hits: Vec::new(), are_few: false, cells: Vec::new(), matches: 0, account };
+        let has_rules_of_11 = searcher.groups.cluster_version() >= ClusterVersion::V11;
+        let has_lanes = has_rules_of_11 && searcher.index.schema.is_nested(wanted.target.field);
+        let (hits, homes, cells) = Default::default();
+        let mut this = Candidates {
+            wanted,
+            hits,
+            are_few: false,
+            has_uncoded: false,
+            has_lanes,
+            homes,
+            cells,
+            matches: 0,
+            account,
+        };
         let few = wanted.max_exhaustive as u64;
         let (has_lists, mut is_narrow) = (has_lists(wanted.filter), false);
         // Only this tells how many documents some nested vectors are of.
@@ -106,8 +129,9 @@ impl<'a> Candidates<'a> {
             is_narrow = count <= narrow;
         }
 
-        let mut rings =
-            Rings::new(codebook, wanted.target.space, wanted.point, wanted.breadth, wanted.min_matches as u64);
+        let rings = Rings::new(codebook, wanted.target.space, wanted.point, wanted.breadth, wanted.min_matches as u64);
+        let mut rings = if has_rules_of_11 { rings.with_homes() } else { rings };
+        this.homes.extend(rings.homes().chain(has_rules_of_11.then_some(Cell::FIRST)));
         let (mut ring, mut wants_census) = (rings.next(0), is_narrow);
         while !ring.is_empty() && !wants_census {
             this.matches += this.read(searcher, &ring).await?;
@@ -145,7 +169,41 @@ impl<'a> Candidates<'a> {
             this.read(searcher, &unread).await?;
             this.cells.extend(unread);
         }
+        if has_lanes {
+            this.read_further_lanes(searcher).await?;
+        }
         Ok(this)
+    }
+
+    async fn read_further_lanes(&mut self, searcher: &Searcher<'_, impl Groups>) -> Result<(), Error> {
+        let (field, cells) = (self.wanted.target.field, Vec::from_iter(self.cells.iter().map(|it| self.coded(it.0))));
+        let (lanes, first) =
+            try_join(searcher.count_lanes(field, &cells), searcher.lengths_of(field, &[Cell::FIRST])).await?;
+        self.has_uncoded = first[0] > 0;
+        let mut further = Vec::new();
+        for ((cell, lanes), &(_, cosine)) in cells.into_iter().zip(lanes).zip(&self.cells) {
+            self.account.charge(2 * size_of::<(Cell, f32)>() * lanes as usize)?;
+            further.extend((1..lanes).map(|lane| (cell.lane(lane), cosine)));
+        }
+        self.matches += self.read(searcher, &further).await?;
+        self.cells.extend(further);
+        Ok(())
+    }
+
+    /// The cell that has the codes of one that the rings name.
+    fn coded(&self, cell: Cell) -> Cell {
+        if self.has_lanes && cell == Cell::FIRST { Cell::FIRST_OF_OBJECTS } else { cell }
+    }
+
+    /// The next page of the documents that are [uncoded](Self::has_uncoded), and pass the filter.
+    pub async fn uncoded_after(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        last: Option<&Hit>,
+    ) -> Result<Vec<Hit>, Error> {
+        let first = Query::Terms(self.wanted.target.field, vec![Cell::FIRST.name()]);
+        let page = self.search(all_of(vec![first, self.wanted.filter.clone()]), UNCODED_AT_ONCE);
+        Ok(searcher.search(&Search { after: last.map(|hit| hit.sort.to_vec()), ..page }).await?.hits)
     }
 
     /// Gets more of them, until there are so many or all.
@@ -159,15 +217,40 @@ impl<'a> Candidates<'a> {
         Ok(())
     }
 
+    /// So many of the best in each of its homes by itself.
+    pub async fn best_at_home(&self, searcher: &Searcher<'_, impl Groups>, each: usize) -> Result<Vec<Hit>, Error> {
+        self.account.charge(MEMORY_FOR_A_CANDIDATE * each * self.homes.len())?;
+        let mut all = Vec::new();
+        for home in &self.homes {
+            let lanes = Vec::from_iter(self.cells.iter().copied().filter(|(cell, _)| cell.number() == home.number()));
+            all.extend(self.best_of(searcher, Vec::new(), &lanes, each).await?.0);
+        }
+        Ok(all)
+    }
+
     /// Takes in the best candidates of some cells, and gives the number of all that they have.
     async fn read(&mut self, searcher: &Searcher<'_, impl Groups>, cells: &[(Cell, f32)]) -> Result<u64, Error> {
-        let Wanted { target, point, filter, page, .. } = self.wanted;
+        let earlier = std::mem::take(&mut self.hits);
+        let (hits, matches) = self.best_of(searcher, earlier, cells, self.wanted.page).await?;
+        self.hits = hits;
+        Ok(matches)
+    }
+
+    /// A page of the best among some hits and the candidates of some cells, and the number of all that those cells have.
+    async fn best_of(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        mut hits: Vec<Hit>,
+        cells: &[(Cell, f32)],
+        page: usize,
+    ) -> Result<(Vec<Hit>, u64), Error> {
+        let Wanted { target, point, filter, .. } = self.wanted;
         let mut matches = 0;
         for cells in cells.chunks(MAX_CELLS_AT_ONCE) {
             let account = self.account.part();
             account.charge(MEMORY_FOR_A_CELL * cells.len())?;
+            let mut cells = Vec::from_iter(cells.iter().map(|&(cell, cosine)| (self.coded(cell), cosine)));
             let names = Query::Terms(target.field, cells.iter().map(|(cell, _)| cell.name()).collect());
-            let mut cells = cells.to_vec();
             cells.sort_unstable_by_key(|&(cell, _)| cell);
             // There, a document has the code of only one of its nested vectors.
             if cells[0].0 == Cell::FIRST && searcher.index.schema.is_nested(target.field) {
@@ -179,11 +262,11 @@ impl<'a> Candidates<'a> {
             search.count_up_to = u64::MAX;
             let found = searcher.search(&search).await?;
             matches += count_of(&found);
-            self.hits.extend(found.hits);
-            self.hits.sort_by(|a, b| compare_hits(&search.sort, a, b));
-            self.hits.truncate(page);
+            hits.extend(found.hits);
+            hits.sort_by(|a, b| compare_hits(&search.sort, a, b));
+            hits.truncate(page);
         }
-        Ok(matches)
+        Ok((hits, matches))
     }
 
     async fn list_all(self, searcher: &Searcher<'_, impl Groups>) -> Result<Candidates<'a>, Error> {

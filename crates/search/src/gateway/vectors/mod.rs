@@ -7,6 +7,7 @@
 //! is tried among just those that pass all the others too, and only that failure counts.
 
 mod candidates;
+mod lanes;
 mod listed;
 mod nearest;
 

@@ -8,11 +8,14 @@
 //! 3. The first [`Nearest::min_compared`] are compared exactly.
 //! 4. So are the next ones whose bounds are above the k-th best so far, up to three times as many again. This is repeated until
 //!    there are none, or [`MAX_COMPARED`] have been.
+//! 5. If that limit has cut it short, so are the best of each of the query's [homes](epochal_vectors::Rings::with_homes). The bounds
+//!    of a cell whose centre is far, or of the first, are loose, and would otherwise crowd out nearer vectors with tight ones.
 //!
 //! So vectors that their codes tell apart badly take more work, and are found all the same. No estimate of a list's length and no
 //! [limit](crate::Limits) has a say, since gateways could differ in those.
 //!
-//! In nested objects, each vector is a candidate, and its whole document is compared, by the nearest of them.
+//! In nested objects, each vector is a candidate, and its whole document is compared, by the nearest of them. So is each document
+//! that has yet to get codes for all of its vectors.
 //!
 //! A radial search is one for [`FIRST_RADIAL_K`] neighbours, and then for ten times as many, until one of them is outside the radius.
 
@@ -30,6 +33,7 @@ use std::sync::Arc;
 /// To compare so many takes about as long as a search without a filter does. With the tiny cells of a simulation, they are fewer.
 const MAX_EXHAUSTIVE: usize = 1024;
 const MAX_COMPARED: usize = 4096;
+const COMPARED_AT_HOME: usize = 256;
 const GROWTH: usize = 4;
 const FIRST_RADIAL_K: usize = 100;
 const RADIAL_GROWTH: usize = 10;
@@ -83,6 +87,9 @@ impl<G: Groups> Searcher<'_, G> {
         // Their cells give them lists to be driven by.
         let numbers = BTreeSet::from_iter(neighbours.iter().map(|it| cell_of(&it.candidate)));
         let cells = numbers.into_iter().filter_map(|number| codebook.cell_numbered(number));
+        let is_nested = self.index.schema.is_nested(nearest.target.field);
+        let of_objects = |cell| (is_nested && cell == Cell::FIRST).then_some(Cell::FIRST_OF_OBJECTS);
+        let cells = cells.flat_map(|cell| [cell].into_iter().chain(of_objects(cell)));
         let cells = Query::Terms(nearest.target.field, cells.map(Cell::name).collect());
         Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![cells], ..Bool::default() }))
     }
@@ -154,6 +161,20 @@ impl<G: Groups> Searcher<'_, G> {
             }
             let batch = &candidates.hits[neighbours.compared..end.min(candidates.hits.len())];
             neighbours.compare(self.groups, &batch[..batch.partition_point(|it| neighbours.may_admit(it))]).await?;
+        }
+        if neighbours.compared >= most && !candidates.are_few {
+            let mut best = candidates.best_at_home(self, COMPARED_AT_HOME).await?;
+            best.retain(|it| neighbours.may_admit(it));
+            neighbours.compare(self.groups, &best).await?;
+        }
+        let mut last = None;
+        while candidates.has_uncoded {
+            let mut page = candidates.uncoded_after(self, last.as_ref()).await?;
+            // None of them is a candidate, or comes twice.
+            neighbours.seen.clear();
+            neighbours.compare(self.groups, &page).await?;
+            last = page.pop();
+            candidates.has_uncoded = last.is_some();
         }
         // The candidates may all be the nested vectors of a few documents.
         if neighbours.best.len() < k && !candidates.are_few {
