@@ -222,6 +222,9 @@ pub(crate) fn read<'b>(row: Row, blob: &'b mut Vec<u8>) -> &'b [u8] {
     &blob[id_length(&row)..]
 }
 
+/// Where a source has one field's vectors.
+type Located = Result<Vec<Range<usize>>, Error>;
+
 /// An index's fields of vectors.
 pub(crate) struct VectorFields<'a> {
     schema: &'a Schema,
@@ -243,11 +246,7 @@ impl<'a> VectorFields<'a> {
 
     /// Gives a way to ask where a source has each field's vectors, once for each. A source can grow when it is read back,
     /// so what it costs must not multiply by the fields.
-    fn locator(
-        &self,
-        source: &[u8],
-        meter: &CostMeter,
-    ) -> Result<impl FnMut(&Field) -> Result<Vec<Range<usize>>, Error>, Error> {
+    fn locator(&self, source: &[u8], meter: &CostMeter) -> Result<impl FnMut(&Field) -> Located, Error> {
         let in_one_pass = |by_path: &Vec<&Field>| {
             meter.charge(source.len() + FIELD_COST * by_path.len())?;
             json::locate_each(source, by_path)
