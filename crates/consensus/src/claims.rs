@@ -63,9 +63,12 @@ impl Context {
 
     /// A build of version 9 saves no claim, and numbers each by the wall clock's milliseconds. Ours must be above any that it has
     /// forgotten. While a member can go back to that build, whose claims need the clock to be ahead, we go no further than the clock.
+    ///
+    /// Afterwards the clock still counts, on top. Safety does not rest on it, but it covers the claims that an older disk has forgotten.
     fn above_unsaved_claims(&self) -> u64 {
         let can_go_back = self.rpc.cluster_version() < ClusterVersion::V10;
-        if can_go_back { self.host.wall_clock().as_millis() as u64 } else { BEYOND_ANY_CLOCK }
+        let now = self.host.wall_clock().as_millis() as u64;
+        if can_go_back { now } else { BEYOND_ANY_CLOCK + now % BEYOND_ANY_CLOCK }
     }
 
     /// What this member can vouch for to a peer that recovers.

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// Claims are so far apart, since each fork raises a seat's number by one, and its member may forget having heard of that.
 const STRIDE: u64 = 1024;
+/// A seat is seldom taken away more often than this before it is claimed again.
+const USUAL_FORKS: u64 = 8;
 
 /// One process's hold on a seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,13 @@ pub struct Tenure {
 impl Tenure {
     /// No process has this one.
     pub const NOBODY: Tenure = Tenure { number: 0, nonce: 1 };
+
+    /// Whether a build of cluster version 9 has claimed it, or the tenure that forks have taken away. That numbers its claims by the
+    /// millisecond and not in strides, and does not sync them.
+    fn is_by_the_clock(self) -> bool {
+        let forks = if self.nonce == Tenure::NOBODY.nonce { USUAL_FORKS } else { 0 };
+        self.number % STRIDE > forks
+    }
 }
 
 /// The latest tenure of each seat, as far as one member knows.
@@ -38,10 +47,18 @@ impl Tenures {
         self.0.into_iter().zip(earlier.0).all(|(it, earlier)| it == earlier || it.number > earlier.number)
     }
 
+    /// Whether a list that seems later may have a claim that was forgotten before its member was upgraded, and numbered by a fast clock.
+    /// A member that has gone back to the old build looks the same, so this goes only for a list that has other news too.
+    fn is_suspect(self, earlier: Tenures) -> bool {
+        let news = || self.0.into_iter().zip(earlier.0).filter(|(it, earlier)| it != earlier);
+        let was_synced = |it: Tenure| it.number > 0 && !it.is_by_the_clock();
+        news().count() > 1 && news().any(|(it, earlier)| it.is_by_the_clock() && was_synced(earlier))
+    }
+
     fn merge(self, other: Tenures) -> Tenures {
         if self.follows(other) {
             self
-        } else if other.follows(self) {
+        } else if other.follows(self) && !other.is_suspect(self) {
             other
         } else {
             Tenures(std::array::from_fn(|seat| match (self.0[seat], other.0[seat]) {
@@ -119,6 +136,22 @@ mod tests {
         peer.grant(0, claimant(2, 2, &peer).known);
         old.learn(2, peer.known);
         assert_eq!(old.own, None);
+    }
+
+    #[test]
+    fn a_claim_that_an_older_build_has_forgotten_does_not_pass_for_a_later_one() {
+        let by_the_clock = |number| Tenure { number, nonce: 2 };
+        let peer = claimant(1, 1, &claimant(2, 1, &claimant(0, 1, &Holders::default())));
+        let replaced = Tenures([by_the_clock(9001), peer.known.0[1], by_the_clock(2001)]);
+        let mut gone_back = peer;
+        gone_back.learn(1, Tenures([by_the_clock(9001), peer.known.0[1], peer.known.0[2]]));
+        assert_eq!(gone_back.known.0[0], by_the_clock(9001));
+        let forked = Tenures([Tenure { number: 9002, ..Tenure::NOBODY }, replaced.0[1], replaced.0[2]]);
+        for told in [replaced, forked] {
+            let mut peer = peer;
+            peer.learn(1, told);
+            assert!(peer.known.follows(told) && peer.known.0[2] != told.0[2] && peer.own.is_some());
+        }
     }
 
     #[test]

@@ -30,6 +30,8 @@ enum Safeguard {
     OwnWordCounts,
     /// `Holders::grant`: a fence tells nothing unless its list follows from the member's.
     LateFencesTellNothing,
+    /// `Tenures::is_suspect`: a claim of release 0.9 is not taken for later than a synced one, if its list has other news too.
+    OldClaimsAreSuspect,
 }
 
 #[derive(Debug)]
@@ -39,6 +41,8 @@ struct Succession {
     absent: usize,
     /// The processes whose disks take claims, but fail whenever they answer a peer. They may forget what they have granted.
     failing: &'static [usize],
+    /// Whether member 0 makes its first claim as release 0.9 does with a fast clock: far ahead, and without saving it.
+    is_upgraded: bool,
     max_restarts: u8,
     max_claims: u8,
 }
@@ -71,6 +75,8 @@ enum Seating {
 const CALLS: u8 = 4;
 /// As in `Holders::claim`. It is a margin: no history of up to five claims needs it.
 const STRIDE: u8 = 16;
+const FAST_CLOCK: u8 = 6 * STRIDE + STRIDE / 2;
+const USUAL_FORKS: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Process {
@@ -92,6 +98,7 @@ struct State {
     late_fence: Option<Fence>,
     restarts: u8,
     claims: u8,
+    is_old_claim_to_come: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -125,6 +132,13 @@ fn peers_of(process: usize, machine: usize) -> [usize; 2] {
 
 fn follows(later: Tenures, earlier: Tenures) -> bool {
     THREE.iter().all(|&seat| later[seat] == earlier[seat] || later[seat].number > earlier[seat].number)
+}
+
+fn is_suspect(later: Tenures, earlier: Tenures) -> bool {
+    let is_by_the_clock = |it: Tenure| it.number % STRIDE > if it.nonce == 0 { USUAL_FORKS } else { 0 };
+    let news = || later.into_iter().zip(earlier).filter(|(it, earlier)| it != earlier);
+    news().count() > 1
+        && news().any(|(it, earlier)| is_by_the_clock(it) && earlier.number > 0 && !is_by_the_clock(earlier))
 }
 
 impl Process {
@@ -169,6 +183,7 @@ impl Succession {
             without,
             absent,
             failing: &PROCESSES,
+            is_upgraded: false,
             max_restarts: bound("RESTARTS", 2),
             max_claims: bound("CLAIMS", 3),
         }
@@ -196,7 +211,9 @@ impl Succession {
 
     fn learn(&self, state: &mut State, process: usize, told: Tenures) {
         let it = &mut state.processes[process];
-        let is_void = !follows(told, it.known) && !follows(it.known, told) && self.has(Safeguard::ForksAreVoid);
+        let is_later =
+            follows(told, it.known) && !(is_suspect(told, it.known) && self.has(Safeguard::OldClaimsAreSuspect));
+        let is_void = !is_later && !follows(it.known, told) && self.has(Safeguard::ForksAreVoid);
         it.known = THREE.map(|seat| {
             let (told, known) = (told[seat], it.known[seat]);
             let later = if told.number > known.number { told } else { known };
@@ -240,7 +257,9 @@ impl Succession {
             state.claims += 1;
             let it = &mut state.processes[process];
             it.known[me] = Tenure { number: (it.known[me].number + 1).next_multiple_of(STRIDE), nonce: state.claims };
-            if self.has(Safeguard::ClaimsAreSaved) {
+            if process == 0 && std::mem::take(&mut state.is_old_claim_to_come) {
+                it.known[me].number = FAST_CLOCK;
+            } else if self.has(Safeguard::ClaimsAreSaved) {
                 it.disk = it.known;
             }
             (it.own, it.has_one_peer) = (Some(it.known[me]), has_one_peer);
@@ -330,7 +349,7 @@ impl Model for Succession {
     fn init_states(&self) -> Vec<State> {
         let founder = Process { own: Some(Tenure::default()), calls_made: CALLS, ..Process::default() };
         let processes = [founder, founder, founder, Process::default()];
-        vec![State { processes, late_fence: None, restarts: 0, claims: 0 }]
+        vec![State { processes, late_fence: None, restarts: 0, claims: 0, is_old_claim_to_come: self.is_upgraded }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -429,9 +448,9 @@ fn holds_where_grants_are_saved() {
 
 /// Member 0 restarts twice beside a vacant seat, and the old machine remembers its first claim.
 /// The search needs a fourth claim and minutes to find this history.
-fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>) {
+fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>, is_upgraded: bool) {
     use Step::*;
-    let model = Succession { max_restarts: 2, max_claims: 4, ..Succession::new(without, 1) };
+    let model = Succession { is_upgraded, max_restarts: 2, max_claims: 4, ..Succession::new(without, 1) };
     let recover = |process, machine, has_one_peer, calls| vec![Recover { process, machine, has_one_peer }; calls];
     let history = [
         vec![Reseat { machine: 2 }],
@@ -457,13 +476,25 @@ fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>) {
 
 #[test]
 fn two_restarts_beside_a_vacant_seat_hide_no_fork() {
-    assert_two_restarts_hide_no_fork(None);
+    assert_two_restarts_hide_no_fork(None, false);
+    assert_two_restarts_hide_no_fork(None, true);
 }
 
 #[test]
 #[should_panic(expected = "a fork is hidden")]
 fn a_claim_that_its_own_member_forgets_hides_a_fork() {
-    assert_two_restarts_hide_no_fork(Some(Safeguard::ClaimsAreSaved));
+    assert_two_restarts_hide_no_fork(Some(Safeguard::ClaimsAreSaved), false);
+}
+
+#[test]
+#[should_panic(expected = "a fork is hidden")]
+fn so_does_one_that_it_forgot_before_it_was_upgraded() {
+    assert_two_restarts_hide_no_fork(Some(Safeguard::OldClaimsAreSuspect), true);
+}
+
+#[test]
+fn holds_for_a_member_that_is_upgraded_after_a_claim_by_a_fast_clock() {
+    assert_holds(Succession { is_upgraded: true, ..Succession::new(None, 1) }.checker().threads(4));
 }
 
 #[test]

@@ -1,0 +1,22 @@
+# A fast clock before an upgrade split the cluster
+
+[The entry on syncing claims](../repair/syncing-claims.md#beside-version-9) admitted it, and nothing had shown it. `fast_clock_before_an_upgrade_splits_the_cluster.py` now does: both sides acknowledged writes, and one side's were lost.
+
+## The cause
+
+A member of 0.9 claims its seat from a replaced machine, on a full disk and with a fast clock, and forgets that. It is then upgraded, and its next claim goes by the right clock. So the replaced machine's list is later in every seat, and the third member takes it.
+That third member must have been upgraded first, or its own new claim shows the fork.
+
+## The fix
+
+A synced claim is a multiple of 1,024, and one of 0.9 is a time in milliseconds. A list that would put a claim of 0.9 in the place of a synced one now counts as a fork, if it has other news too (`Tenures::is_suspect`).
+The replaced machine's list always has other news, since it differs about its own seat. A member that has only gone back to 0.9 changes one seat, and is believed as before. No message has changed.
+
+To number claims above any clock from the first start would also have cured it. But a member that went back to 0.9 would then be unsafe with a right clock.
+
+`succession.rs` now has a member that is upgraded after such a claim. It broke the first draft, which missed a claim of 0.9 that a fork had since taken away. The unit test is `a_claim_that_an_older_build_has_forgotten_does_not_pass_for_a_later_one`.
+
+## What it costs, and what is left
+
+If a member goes back to 0.9 while another restarts or is away, they may recover once more.
+One claim of 0.9 in 1,024 looks synced by chance, and nine if a fork has taken it away. And the member that meets the replaced machine must run this release: 0.9 and 0.10 take the list.
