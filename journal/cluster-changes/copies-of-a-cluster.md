@@ -1,6 +1,6 @@
 # Telling a cluster from its copy
 
-This replaces the guess of [the first fix](../bugs/v9-a-copy-of-a-cluster-joined-the-original.md).
+This replaces the guess of [the first fix](../bugs/v9-a-copy-of-a-cluster-joined-the-original.md). Its rule for a member beside a vacant seat lost writes, and [has been replaced](../bugs/v11-c1-a-member-gave-up-its-log-for-a-replaced-machines.md).
 
 ## The problem
 

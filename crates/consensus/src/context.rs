@@ -73,6 +73,9 @@ pub enum Obstacle {
         /// As above.
         has_state: bool,
     },
+    /// This peer has applied entries that this replica's log is not known to have. Either this disk has been in a copy of the cluster,
+    /// or that machine was replaced long ago.
+    Disputed(usize),
     /// This peer finds another process at this replica's address, which takes part in its seat.
     SeatTaken(usize),
     /// This replica's disk is empty, and the process that answers for this peer is not the last that has held its seat.

@@ -1,6 +1,6 @@
 //! Everything a replica must remember, as one value in memory. It is saved, sent and adopted whole.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
@@ -96,6 +96,28 @@ impl Image {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
+    /// How many of its [commands](Self::commands) another log is known to have too. `None` if not even its snapshot is.
+    pub fn commands_shared_with(&self, other: &Image) -> Option<usize> {
+        let start = self.base.index.max(other.base.index);
+        let is_shared = |&index: &u64| match index == start {
+            true => self.term_at(index).is_some_and(|term| other.term_at(index) == Some(term)),
+            false => self.entry(index).is_some_and(|entry| other.entry(index) == Some(entry)),
+        };
+        let last = (start..).take_while(is_shared).last().filter(|&last| last >= self.snapshot.last.index)?;
+        let entries = (self.snapshot.last.index + 1..=last).filter_map(|index| self.entry(index));
+        Some(entries.filter(|entry| entry.command.is_some()).count())
+    }
+
+    fn term_at(&self, index: u64) -> Option<RaftTerm> {
+        if index == self.base.index { Some(self.base.term) } else { self.entry(index).map(|entry| entry.term) }
+    }
+
+    /// The term and the index of the last entry in each term, as far back as the log goes.
+    pub fn ends_of_terms(&self) -> Vec<(RaftTerm, u64)> {
+        let terms = [self.base.term].into_iter().chain(self.entries.iter().map(|entry| entry.term));
+        BTreeMap::from_iter(terms.zip(self.base.index..)).into_iter().collect()
+    }
+
     /// Those from index `last` backwards, for as long as their commands fit in so many bytes.
     pub fn entries_within(&self, last: u64, mut bytes: usize) -> impl Iterator<Item = &Entry> {
         (0..=last).rev().map_while(move |index| {
@@ -173,10 +195,7 @@ impl raft::Storage for Storage {
     }
 
     fn term(&self, index: u64) -> raft::Result<RaftTerm> {
-        if index == self.image.base.index {
-            return Ok(self.image.base.term);
-        }
-        Ok(self.image.entry(index).ok_or(self.missing(index))?.term)
+        Ok(self.image.term_at(index).ok_or(self.missing(index))?)
     }
 
     fn first_index(&self) -> raft::Result<u64> {

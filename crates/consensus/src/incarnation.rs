@@ -21,18 +21,28 @@ use crate::replica::Replica;
 
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
+/// What is known of the log on the disk.
+enum Trust {
+    /// It may be that of a copy of the cluster.
+    Unproven,
+    /// It has been [vetted](vet), and this stands in for it until it has been overwritten, whether or not the peers go on taking part.
+    SetAside(Box<Image>),
+    /// A peer has vouched for it, or this process has written it.
+    Proven,
+}
+
 pub async fn run<S: StateMachine>(
     context: Arc<Context>,
     mut inbox: Inbox<S>,
     mut applier: Applier<S>,
     cleared: impl Future<Output = bool>,
 ) {
-    let is_vouched_for = inbox.abstain(None, cleared).await;
+    let mut trust = if inbox.abstain(None, cleared).await { Trust::Proven } else { Trust::Unproven };
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
         let began = Instant::now();
-        let pause = match live(&context, &mut inbox, &mut applier, &mut known, is_vouched_for).await {
+        let pause = match live(&context, &mut inbox, &mut applier, &mut known, &mut trust).await {
             // It has lost its tenure, and the majority may depend on it. Two rivals for one seat still take turns slowly.
             Ok(()) => RESTART_PAUSE.saturating_sub(began.elapsed()),
             Err(error) => {
@@ -50,7 +60,7 @@ async fn live<S: StateMachine>(
     inbox: &mut Inbox<S>,
     applier: &mut Applier<S>,
     known: &mut Option<Image>,
-    is_vouched_for: bool,
+    trust: &mut Trust,
 ) -> io::Result<()> {
     let replicas = context.config.peers.len();
     let me = context.config.me;
@@ -78,15 +88,17 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     // Our own disk may lack the registration by which the place was taken back, and whatever else was committed without us.
     check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
-    let is_unproven = !is_vouched_for && own.last().index > 0 && applier.applied().index == 0;
-    let stand_in = match is_unproven && context.absent().is_none() {
-        true => inbox.abstain(known.as_ref(), vet(context, &own)).await,
-        false => None,
-    };
+    if matches!(trust, Trust::Unproven)
+        && own.last().index > 0
+        && context.absent().is_none()
+        && let Some(stand_in) = inbox.abstain(known.as_ref(), vet::<S>(context, &own)).await
+    {
+        *trust = Trust::SetAside(stand_in.into());
+    }
     context.learn(own.ballot.tenures.0);
-    let (own, set_aside) = match stand_in {
-        Some(image) => (known.insert(image), Some(own)),
-        None => (known.insert(own), None),
+    let (own, set_aside) = match trust {
+        Trust::SetAside(stand_in) => (known.insert(Image::clone(stand_in)), Some(own)),
+        Trust::Unproven | Trust::Proven => (known.insert(own), None),
     };
 
     // What the disk had may be out of date, so it is only what we offer the peers until we have heard from them.
@@ -117,6 +129,10 @@ async fn live<S: StateMachine>(
         };
         inbox.abstain(Some(own), news).await;
     };
+    emit(Event::LogReplaced {
+        before: &set_aside.as_ref().unwrap_or(own).ends_of_terms(),
+        after: &image.ends_of_terms(),
+    });
     drop(set_aside);
     let disk = match disk {
         Some(disk) => disk,
@@ -124,6 +140,7 @@ async fn live<S: StateMachine>(
         None => inbox.abstain(Some(own), Disk::open_cleared(&context.host)).await?,
     };
     inbox.abstain(Some(own), disk.begin(image.clone())).await?;
+    *trust = Trust::Proven;
 
     let (writes, writer) = disk.clone().writer();
     let replica = Replica::new(context, tenure, image, writes, applier)?;

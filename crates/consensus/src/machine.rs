@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use epochal_platform::rpc::Address;
+use epochal_platform::rpc::{Address, Peer, Rpc};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -69,6 +69,19 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Whether such a log ends with this place among the peers at this address.
     fn is_held_at(_place: usize, _address: &str, _snapshot: &[Bytes], _: impl Iterator<Item = Self::Command>) -> bool {
         true
+    }
+
+    /// Whether our own log has all that a peer has applied, as far as that peer can be brought to say. If so, ours is no copy's.
+    ///
+    /// The peer's log is given as above. We are known to have its snapshot and the first `shared` commands, unless that is `None`.
+    fn has_all_applied_by(
+        _: (&Rpc, &Peer),
+        _own_snapshot: &[Bytes],
+        _snapshot: &[Bytes],
+        _: impl Iterator<Item = Self::Command> + Send,
+        _shared: Option<usize>,
+    ) -> impl Future<Output = bool> + Send {
+        async { true }
     }
 
     /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not

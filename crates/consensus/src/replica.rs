@@ -387,6 +387,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             self.writes.push(Write::Append(Record::Ballot(ballot)));
         }
         let mut may_reseat = !ready.snapshot().is_empty();
+        let overwrites = may_reseat || ready.entries().first().is_some_and(|entry| entry.index <= image.last().index);
+        let before = overwrites.then(|| image.ends_of_terms());
         if !ready.snapshot().is_empty() {
             image.install(Snapshot::from_raft(ready.snapshot()));
             self.writes.push(Write::Replace(image.clone()));
@@ -396,6 +398,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             may_reseat |= first <= self.seating.1 || entries.iter().any(|entry| entry.seating.0.is_some());
             image.write(first, entries.iter().cloned())?;
             self.writes.push(Write::Append(Record::Entries { first, entries }));
+        }
+        if let Some(before) = &before {
+            emit(epochal_events::Event::LogReplaced { before, after: &image.ends_of_terms() });
         }
         if may_reseat {
             self.read_seating();

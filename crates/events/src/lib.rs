@@ -26,6 +26,20 @@ pub enum Event<'a> {
         /// Its log time.
         time: u64,
     },
+    /// A member has applied this entry of the coordinator's log.
+    Committed {
+        /// Its Raft term.
+        term: u64,
+        /// Its index.
+        index: u64,
+    },
+    /// A member puts another log in the place of its own. Each is given by the term and the index of its last entry in every term.
+    LogReplaced {
+        /// What its disk had.
+        before: &'a [(u64, u64)],
+        /// What its disk is to have.
+        after: &'a [(u64, u64)],
+    },
     /// A member has set the cluster version to this.
     VersionSet(u16),
     /// A partition has given a document a new version, which clients cannot tell from the old.

@@ -1,5 +1,6 @@
 //! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
 
+use crate::check::CommittedLog;
 use crate::listing::MAIN_INDEX;
 use crate::reference::{Reissue, Reissues, Seal, Seals};
 use epochal_compat::{ClusterVersion, take_newest_written};
@@ -37,6 +38,7 @@ macro_rules! landmarks {
                 match event {
                     $(Event::$event { .. } => Some(Landmark::$event),)*
                     Event::FileCopied(name) => name.starts_with("pin-").then_some(Landmark::PinCopied),
+                    Event::Committed { .. } | Event::LogReplaced { .. } => None,
                     Event::ScriptRan | Event::ScriptHeeded | Event::Filed { .. } | Event::Revised { .. } => None,
                 }
             }
@@ -218,6 +220,7 @@ pub(crate) fn note(landmark: Landmark) {
 pub(crate) struct Observer {
     world: World,
     cluster_version: Arc<Mutex<Option<ClusterVersion>>>,
+    committed: Arc<Mutex<CommittedLog>>,
     pub reissues: Arc<Mutex<Reissues>>,
     pub seals: Arc<Mutex<Seals>>,
     /// For each overdue step, the addresses of the node that sent it and of the one that was silent.
@@ -232,6 +235,7 @@ impl Observer {
         let observer = Observer {
             world: world.clone(),
             cluster_version: Arc::default(),
+            committed: Arc::default(),
             reissues: Arc::default(),
             seals: Arc::default(),
             overdue_steps: Arc::default(),
@@ -262,6 +266,10 @@ impl Observer {
         match event {
             Event::VersionSet(version) => self.note_version(ClusterVersion(version)),
             Event::Sealed { epoch, time } if !is_on_a_neighbour() => self.note_seal(Epoch(epoch), LogTime(time)),
+            Event::Committed { term, index } if !is_on_a_neighbour() => self.committed.lock().note(term, index),
+            Event::LogReplaced { before, after } if !is_on_a_neighbour() => {
+                self.committed.lock().assert_kept(before, after);
+            }
             Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX && !is_on_a_neighbour() => {
                 self.reissues.lock().insert(Reissue { epoch: Epoch(epoch), seq, id: id.into() });
             }

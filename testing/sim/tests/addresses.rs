@@ -1,5 +1,7 @@
 //! Members of the coordinator that change their addresses. With the right seeds, they must always meet again.
 
+mod vetting;
+
 use epochal_compat::Supported;
 use epochal_gateway::{Gateway, ReadOptions, Work};
 use epochal_model::{Epoch, Error, Member, NodeState, Roles, Schema, Size};
@@ -130,6 +132,12 @@ fn play(story: impl AsyncFn(&mut Members)) {
 fn play_with(build: Supported, story: impl AsyncFn(&mut Members)) {
     for seed in 0..6 {
         World::run(seed, async |world| {
+            let log = || {
+                tracing::subscriber::set_default(
+                    tracing_subscriber::fmt().with_max_level(tracing::Level::DEBUG).with_test_writer().finish(),
+                )
+            };
+            let _logging = std::env::var_os("STORY_LOG").map(|_| log());
             world.shrink_limits(200);
             let mut members = Members::on(world, ZONES, build);
             (0..3).for_each(|seat| members.start(seat, true));

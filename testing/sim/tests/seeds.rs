@@ -47,6 +47,12 @@ fn a_replaced_machine_that_still_runs_breaks_no_promise_whatever_the_clocks_say(
     assert_holds(FIRST_REPLACING_SEED..FIRST_REPLACING_SEED + 6);
 }
 
+/// In release 0.10, a member gave up its log in these. The stories of `addresses::vetting` do not depend on how a seed plays out.
+#[test]
+fn nor_does_a_member_give_up_its_log_for_such_a_machines() {
+    [6_007_710_037, 6_007_720_128].into_iter().for_each(|seed| assert_holds(seed..seed + 1));
+}
+
 #[test]
 #[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn a_seed_replays_exactly() {

@@ -5,6 +5,7 @@
 //! | `restarting` | The coordinator's log keeps what it has acknowledged, though a member goes back to an older disk. |
 //! | `vacating` | And though two members vacate the third's seat, and then recover from each other alone. |
 //! | `succession` | One process at a time has a seat, though a replaced machine still runs, and the members go on. |
+//! | `vetting` | With all of those together, and the disks of copies, no member gives up a committed entry. |
 //! | `copying` | No process works with one of a copy of its cluster, whatever an address on record leads to. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
@@ -24,7 +25,7 @@
 //! stands for. One test shows that the promise holds with all of them, and one for each shows it broken without.
 //! To read the counterexamples: `cargo test -p epochal-spec -- --nocapture`.
 //!
-//! Any step may be put off for ever, which covers pauses, cuts and lost messages. But for the first two, Raft is taken on
+//! Any step may be put off for ever, which covers pauses, cuts and lost messages. But for `restarting`, `vacating` and `vetting`, Raft is taken on
 //! trust, as one log of committed entries. The models are written by hand, so they vouch for the design and not for the
 //! code: change one when the other changes.
 
@@ -36,6 +37,7 @@ mod copying;
 mod freshness;
 mod instalments;
 mod keys;
+mod log;
 mod moving;
 mod regrouping;
 mod rejoining;
@@ -46,6 +48,7 @@ mod staleness;
 mod standstill;
 mod succession;
 mod vacating;
+mod vetting;
 mod watermark;
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};

@@ -1,16 +1,15 @@
 //! The coordinator's members, as two of them vacate the third's seat, give it back, and restart with old or empty disks.
 //!
 //! An election, an append and a recovery are each one step, as in `restarting`. Every entry stands for a write too.
-//! One disk at a time goes back, and the vacant seat's is no exception. While both peers take part, it may also be a disk from a copy of the cluster.
+//! One disk at a time goes back, and the vacant seat's is no exception. `vetting` adds the disks of copies, and machines that were replaced.
 
+use crate::log::{Disk, Entry, Log, Seating};
 use crate::{THREE, assert_breaks, assert_holds, require};
 use stateright::{Model, Property};
 
 const NOT_LOST: &str = "whoever can be elected has every committed entry";
 
 const LAST_TERM: u8 = 2;
-/// Enough for a leader to open its term, vacate a seat and give it back.
-const LOG_LENGTH: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
@@ -26,85 +25,11 @@ enum Safeguard {
     AcknowledgementsIgnored,
     /// `Replica::is_seating_overruled`: only an operator has one survivor give the seat back without the other.
     NoStandIn,
-    /// `recovery::vetting`: a log that may be a copy's gives way to that of the peers that take part.
-    Vetting,
 }
 
 #[derive(Debug)]
 struct Vacating {
     without: Option<Safeguard>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-enum Seating {
-    #[default]
-    Full,
-    Suspended(u8),
-    Vacant(u8),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Entry {
-    term: u8,
-    /// What holds from here on.
-    seating: Seating,
-    /// A copy of the cluster made it.
-    is_foreign: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Log {
-    len: u8,
-    entries: [Entry; LOG_LENGTH],
-}
-
-impl Log {
-    fn entries(&self) -> &[Entry] {
-        &self.entries[..usize::from(self.len)]
-    }
-
-    fn last(&self) -> Entry {
-        self.entries().last().copied().unwrap_or_default()
-    }
-
-    /// The better of two logs has the greater one.
-    fn position(&self) -> (u8, u8) {
-        (self.last().term, self.len)
-    }
-
-    fn with(mut self, entry: Entry) -> Option<Log> {
-        *self.entries.get_mut(usize::from(self.len))? = entry;
-        Some(Log { len: self.len + 1, ..self })
-    }
-
-    fn prefix(mut self, len: u8) -> Option<Log> {
-        self.entries[usize::from(len)..].fill(Entry::default());
-        (len <= self.len).then_some(Log { len, ..self })
-    }
-
-    fn contains(&self, other: &Log) -> bool {
-        self.entries().starts_with(other.entries())
-    }
-
-    fn lets_vote(&self, member: usize) -> bool {
-        !matches!(self.last().seating, Seating::Suspended(seat) | Seating::Vacant(seat) if usize::from(seat) == member)
-    }
-
-    fn has_vacated(&self, member: usize) -> bool {
-        self.last().seating == Seating::Vacant(member as u8)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Disk {
-    term: u8,
-    log: Log,
-}
-
-impl Disk {
-    fn best_of(self, other: Disk) -> Disk {
-        Disk { term: self.term.max(other.term), log: std::cmp::max_by_key(self.log, other.log, Log::position) }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -152,10 +77,6 @@ enum Step {
     Restart(usize),
     RestartFromCopy(usize),
     RestartEmpty(usize),
-    /// The disk has gone on in a copy of the cluster. It is vetted in the same step, since a peer that restarts first cannot help.
-    RestartFromTwin(usize, Seating),
-    /// Any other disk may be vetted too.
-    Vet(usize),
     RecoverFromBoth(usize),
     RecoverFromOne {
         member: usize,
@@ -170,16 +91,6 @@ fn pairs() -> impl Iterator<Item = (usize, usize)> {
 impl State {
     fn takes_part(&self, member: usize) -> bool {
         self.members[member].role != Role::Recovering
-    }
-
-    /// The log with which a member goes into its recovery, if its peers can tell.
-    fn vetted(&self, member: usize, own: Log) -> Option<Log> {
-        let [one, other] = [1, 2].map(|step| (member + step) % 3);
-        let log = |peer: usize| Some(self.members[peer].disk.log).filter(|_| self.takes_part(peer));
-        let alone = |peer, third| log(peer).filter(|log| log.has_vacated(third)).map(|log| [log; 2]);
-        let mut logs = log(one).zip(log(other)).map(Into::into).or(alone(one, other)).or(alone(other, one))?;
-        logs.sort_by_key(Log::position);
-        Some(if own.position() >= logs[0].position() { logs[1] } else { own })
     }
 
     fn can_elect(&self, leader: usize, voter: usize) -> bool {
@@ -221,11 +132,10 @@ impl Model for Vacating {
         use Step::*;
         for m in THREE {
             steps.extend([CopyDisk(m), Restart(m), RestartFromCopy(m), RestartEmpty(m), RecoverFromBoth(m)]);
-            steps.extend([Reseat(m, Seating::Full), Overrule(m), Vet(m), RestartFromTwin(m, Seating::Full)]);
+            steps.extend([Reseat(m, Seating::Full), Overrule(m)]);
         }
         for (m, peer) in pairs() {
             steps.extend([Elect { leader: m, voter: peer }, RecoverFromOne { member: m, peer }]);
-            steps.push(RestartFromTwin(m, Seating::Vacant(peer as u8)));
             if matches!(state.members[m].role, Role::Leading(_)) {
                 steps.extend([Seating::Suspended, Seating::Vacant].map(|seating| Reseat(m, seating(peer as u8))));
                 for len in 1..=state.members[m].disk.log.len {
@@ -293,17 +203,6 @@ impl Model for Vacating {
                 let disk = if is_empty { Disk::default() } else { last.copy.1 };
                 members[m] = Member { role: Role::Recovering, disk, has_forgotten: true };
             }
-            Step::RestartFromTwin(m, seating) => {
-                require(THREE.iter().all(|&other| other == m || last.takes_part(other)))?;
-                let foreign = Log::default().with(Entry { term: LAST_TERM, seating, is_foreign: true })?;
-                let log = if self.has(Safeguard::Vetting) { last.vetted(m, foreign)? } else { foreign };
-                members[m] =
-                    Member { role: Role::Recovering, disk: Disk { term: LAST_TERM, log }, has_forgotten: true };
-            }
-            Step::Vet(m) => {
-                require(!last.takes_part(m))?;
-                members[m].disk.log = last.vetted(m, disk(m).log)?;
-            }
             Step::RecoverFromBoth(m) => {
                 require(!last.takes_part(m))?;
                 members[m] = Member { disk: disk(0).best_of(disk(1)).best_of(disk(2)), ..Member::default() };
@@ -348,7 +247,7 @@ fn holds() {
 fn breaks_without_any_one_safeguard() {
     use Safeguard::*;
     let on_the_way = [SuspendedOnTheWayOut, SuspendedOnTheWayBack, OwnTermFirst];
-    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn, Vetting]) {
+    for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn]) {
         assert_breaks(Vacating { without: Some(safeguard) }, NOT_LOST);
     }
 }

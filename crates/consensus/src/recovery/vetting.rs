@@ -1,58 +1,116 @@
 //! Keeps the log of a copy of the cluster from being taken for the best, unless a peer has vouched for the disk.
 //!
-//! Peers that take part have forgotten nothing. So two of them have all that is committed, and so has one by whose log the other's
-//! seat is vacant. Our own log then adds nothing. If anybody might prefer it to one of theirs, we go into recovery with the better of
-//! theirs instead. Nobody is shown ours meanwhile, since our claim can make a peer recover too.
+//! Nobody is shown our log meanwhile, since our claim can make a peer recover too.
+//!
+//! **A log gives way only to two peers that could decide without us:** both take part, they have the same [tenures](crate::tenure), and
+//! each has a vote by the other's log. Neither is then a machine that was replaced, so between them they have all that is committed.
+//!
+//! **One peer's word is never enough,** though its log has the third seat vacant. It may have been replaced since, and then believes
+//! that it takes part. Our log may be the only one with what its successor has committed, so we keep it. We show it too if it has all that
+//! the peer has applied. Otherwise it may be a copy's, and we wait.
+//!
+//! `testing/spec/src/vetting.rs` is the model.
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::debug;
 
 use super::{PAUSE_AFTER_SURVEY, RETRY_PAUSE, SILENCE};
 use crate::context::{Context, Obstacle};
 use crate::image::{Image, Position};
+use crate::machine::StateMachine;
 use crate::seating::Seating;
 use crate::wire::{Report, Survey};
 
+/// The latest from one peer.
+enum Word {
+    Silence,
+    TakesNoPart,
+    /// It takes part, and the other peer has a vote by its log.
+    Counts(Box<Report>),
+    /// It takes part without the other peer, and our log does no harm to its own.
+    Agrees,
+    /// The same, but ours might take the place of entries that it has applied.
+    Disputes,
+    /// We can recover from it alone, so the other peer is not waited for.
+    Suffices,
+}
+
 /// What is to stand in for our own image. `None` if that may be needed, or can do no harm.
-pub async fn vet(context: &Context, own: &Image) -> Option<Image> {
-    let ask = |peer: usize, pause: Duration| async move {
+pub async fn vet<S: StateMachine>(context: &Context, own: &Image) -> Option<Image> {
+    let ask = async |peer: usize, pause: Duration| {
         sleep(pause).await;
-        loop {
-            match context.rpc.call_bulk(&context.config.peers[peer], &Survey { last: Position::default() }).await {
-                Ok(report) => return (peer, report),
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        }
+        (peer, hear::<S>(context, own, peer).await)
     };
     let mut calls: FuturesUnordered<_> = context.others().map(|peer| ask(peer, Duration::ZERO)).collect();
-    let mut reports = BTreeMap::<usize, Report>::new();
-    while reports.len() < 2 {
-        let Ok(answer) = timeout(SILENCE, calls.next()).await else {
-            let peers = Vec::from_iter(context.others().filter(|peer| !reports.contains_key(peer)));
-            context.obstacle.send_replace(Some(Obstacle::Silent { peers, has_state: own.ballot.term > 0 }));
-            continue;
-        };
-        let (peer, report) = answer?;
-        let report = report.filter(|it| it.takes_part.0 && it.lost_peer.0.is_none())?;
-        let (seating, _) = report.better.as_ref()?.seating();
-        reports.insert(peer, report);
-        match seating {
-            Seating::Vacant(seat) if seat == context.third(peer) => break,
-            // Our log may be alone in having the vacancy.
-            Seating::Suspended(seat) if seat == context.third(peer) => return None,
-            _ => calls.push(ask(peer, 2 * PAUSE_AFTER_SURVEY)),
+    let (began, mut words) = (Instant::now(), BTreeMap::new());
+    loop {
+        if let Ok(answer) = timeout(SILENCE, calls.next()).await {
+            let (peer, word) = answer?;
+            calls.push(ask(peer, if matches!(word, Word::Silence) { RETRY_PAUSE } else { 2 * PAUSE_AFTER_SURVEY }));
+            words.insert(peer, word);
         }
+        let find = |is_it: fn(&Word) -> bool| words.iter().find(|(_, word)| is_it(word)).map(|(&peer, _)| peer);
+        let is_silent = |peer: &usize| words.get(peer).is_none_or(|word| matches!(word, Word::Silence));
+        let (silent, is_late) = (Vec::from_iter(context.others().filter(is_silent)), began.elapsed() >= SILENCE);
+        // A peer that takes no part may be waiting for us. But the other is given a moment, since it may be the one that votes.
+        let is_awaited = find(|it| matches!(it, Word::TakesNoPart)).is_some() && (words.len() == 2 || is_late);
+        let obstacle = match find(|it| matches!(it, Word::Disputes)) {
+            _ if find(|it| matches!(it, Word::Suffices)).is_some() => break,
+            Some(peer) => Obstacle::Disputed(peer),
+            None if silent.is_empty() || is_awaited => break,
+            None => Obstacle::Silent { peers: silent, has_state: own.ballot.term > 0 },
+        };
+        context.obstacle.send_replace(is_late.then_some(obstacle));
     }
-    // A machine that was replaced may believe that it takes part.
-    let known = reports.values().next()?.holders().known;
+    context.obstacle.send_if_modified(|it| it.take_if(|it| matches!(it, Obstacle::Disputed(_))).is_some());
+    stand_in(own, words)
+}
+
+async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize) -> Word {
+    let (place, third) = (&context.config.peers[peer], context.third(peer));
+    let Ok(report) = context.rpc.call_bulk(place, &Survey { last: Position::default() }).await else {
+        return Word::Silence;
+    };
+    let theirs = report.as_ref().and_then(|it| it.better.as_ref());
+    let best = theirs.filter(|it| it.last() > own.last()).unwrap_or(own);
+    let is_vacant = best.seating().0 == Seating::Vacant(third);
+    match (&report, theirs) {
+        (Some(report), _) if report.lost_peer.0.is_some() => Word::Suffices,
+        (Some(it), Some(theirs)) if it.takes_part.0 => match theirs.seating().0.excluded() == Some(third) {
+            false => report.map_or(Word::Silence, |it| Word::Counts(it.into())),
+            true if is_disputed_by::<S>(context, own, peer, theirs).await => Word::Disputes,
+            true if is_vacant => Word::Suffices,
+            true => Word::Agrees,
+        },
+        _ if is_vacant => Word::Suffices,
+        _ => Word::TakesNoPart,
+    }
+}
+
+/// A leader that was cut off ends with entries that were never committed, so only those that the peer has applied count.
+async fn is_disputed_by<S: StateMachine>(context: &Context, own: &Image, peer: usize, theirs: &Image) -> bool {
+    if theirs.last() > own.last() {
+        return false;
+    }
+    let (peer, shared) = ((&context.rpc, &context.config.peers[peer]), theirs.commands_shared_with(own));
+    debug!(peer = %peer.1, ?shared, own = ?own.last(), theirs = ?theirs.last(), "comparing the logs");
+    !S::has_all_applied_by(peer, &own.snapshot().state, &theirs.snapshot().state, theirs.commands(), shared).await
+}
+
+/// The better of the peers' logs, if they could decide without us, and anybody might prefer ours to one of theirs.
+fn stand_in(own: &Image, words: BTreeMap<usize, Word>) -> Option<Image> {
+    let report_of = |(peer, word)| if let Word::Counts(report) = word { Some((peer, report)) } else { None };
+    let reports: [_; 2] = Vec::from_iter(words.into_iter().filter_map(report_of)).try_into().ok()?;
+    let known = reports[0].1.holders().known;
     let are_current =
-        reports.iter().all(|(&peer, it)| it.holders().known == known && it.holders().own == Some(known.0[peer]));
-    if !are_current || reports.values().all(|it| it.last > own.last()) {
+        reports.iter().all(|(peer, it)| it.holders().known == known && it.holders().own == Some(known.0[*peer]));
+    if !are_current || reports.iter().all(|(_, it)| it.last > own.last()) {
         return None;
     }
-    let mut image = reports.into_values().filter_map(|it| it.better).max_by_key(Image::last)?;
+    let mut image = reports.into_iter().filter_map(|(_, it)| it.better).max_by_key(Image::last)?;
     image.ballot = own.ballot;
     Some(image)
 }

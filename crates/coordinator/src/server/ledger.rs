@@ -1,14 +1,14 @@
 //! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
 
-use crate::messages::Answer;
+use crate::messages::{Answer, Follow, Followed};
 use crate::roster::{Change, TAKING_BACK};
-use crate::state::{Command, State};
+use crate::state::{Command, State, eras::Overlap};
 use crate::{Leftover, Roster, Seat, Stamp, Verdict};
 use bytes::Bytes;
 use epochal_compat::Supported;
 use epochal_consensus::{StateMachine, Tenure};
 use epochal_model::Epoch;
-use epochal_platform::rpc::Address;
+use epochal_platform::rpc::{Address, Peer, Rpc};
 use parking_lot::Mutex;
 use std::{io, time::Duration};
 use tokio::{sync::watch, time::timeout};
@@ -219,7 +219,8 @@ impl StateMachine for Ledger {
         {
             return Some(format!(
                 "the best of the members' logs lacks the last registration of {name}. So one member's directory has been in a \
-                 copy of this cluster, or two are older copies. Put the right ones back, or empty the one that is the copy's"
+                 copy of this cluster, or two are older copies. Put the right ones back. If the one that was in the copy has \
+                 none, stop it and move its directory aside. Delete nothing, since any of them may hold the only whole log"
             ));
         }
         let successor = state.roster.successor(seat.me, address).filter(|_| !seat.takes_back)?;
@@ -256,6 +257,22 @@ impl StateMachine for Ledger {
     fn is_held_at(seat: usize, address: &str, snapshot: &[Bytes], commands: impl Iterator<Item = Command>) -> bool {
         let Some(State { roster, .. }) = State::registered_by(snapshot, commands) else { return false };
         roster.seats.get(&seat).is_some_and(|&node| roster.member(node).address == address)
+    }
+
+    /// Epochs are sealed at least once a second, so they stand for all commands. Their eras tell what is too old for our log.
+    async fn has_all_applied_by(
+        (rpc, peer): (&Rpc, &Peer),
+        own_snapshot: &[Bytes],
+        snapshot: &[Bytes],
+        commands: impl Iterator<Item = Command> + Send,
+        shared: Option<usize>,
+    ) -> bool {
+        let first = match Overlap::of(own_snapshot, snapshot, commands, shared) {
+            Overlap::Whole => return true,
+            Overlap::Before(epoch) => epoch,
+            Overlap::Unknown => return false,
+        };
+        matches!(rpc.call(peer, &Follow { first, most: 1 }).await, Ok(Followed::Epochs(sealed)) if sealed.is_empty())
     }
 
     fn snapshot(&self) -> Vec<Bytes> {

@@ -47,6 +47,13 @@ impl Coordinator {
                 );
                 waiting(&[peer], awaited, has_state)
             }
+            Obstacle::Disputed(peer) => format!(
+                "the coordinator's member at {me} takes no part, since its log may lack what the one at {peer} has applied. \
+                 Either its directory has been in a copy of this cluster: then put its own back, or stop it and move that one \
+                 aside. Or what answers at {peer} is a machine that was replaced long ago: then turn that off, and start its \
+                 successor. Delete nothing, since either may hold the only whole log",
+                peer = address(peer)
+            ),
             Obstacle::SeatTaken(peer) => format!(
                 "a second process has been started as the coordinator's member at {me}, and takes no part while {} finds \
                  the first there. Turn off the one that is not wanted",

@@ -111,7 +111,7 @@ impl Coordinator {
 }
 
 /// Returns unless the leader finds that this member's directory has been in a copy of the cluster. Its log might be the best, and
-/// take the place of this cluster's. Tells whether a peer knows its stamp. If none can say, its log gives way to that of peers
+/// take the place of this cluster's. Tells whether a peer knows its stamp. If none can say, its log is held against those of peers
 /// that take part, and failing those it is for the peers to miss their own stamps in it.
 pub(super) async fn clear_directory(rpc: Rpc, seat: Seat) -> bool {
     let Some((name, stamp)) = Stamp::in_receipt(&seat.receipt) else { return false };

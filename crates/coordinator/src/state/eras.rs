@@ -4,6 +4,8 @@
 //! so do members that have gone back to older disks. Each epoch names its [`Era`], so two histories that agree on the era of
 //! an epoch agree on all epochs up to it.
 
+use super::{Command, State};
+use bytes::Bytes;
 use epochal_model::{Epoch, Era};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -18,10 +20,14 @@ pub(crate) struct Eras(VecDeque<(Epoch, Era)>);
 impl Eras {
     /// Takes note of the era in which an epoch is sealed.
     pub fn note(&mut self, epoch: Epoch, era: Era) {
-        if era != self.0.back().map_or_else(Era::default, |&(_, last)| last) {
+        if era != self.last() {
             self.0.push_back((epoch, era));
             self.0.drain(..self.0.len().saturating_sub(ERAS_KEPT));
         }
+    }
+
+    fn last(&self) -> Era {
+        self.0.back().map_or_else(Era::default, |&(_, last)| last)
     }
 
     /// Whether an epoch that has been sealed may be of this era.
@@ -29,6 +35,47 @@ impl Eras {
         match self.0.iter().rfind(|&&(first, _)| first <= epoch) {
             Some(&(_, ours)) => ours == era,
             None => era == Era::default() || self.0.len() == ERAS_KEPT,
+        }
+    }
+}
+
+/// Which of the epochs in a peer's log our own log has too.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Overlap {
+    Whole,
+    /// This is the first that it is not known to have.
+    Before(Epoch),
+    /// Not even those of the peer's snapshot are known to be ours.
+    Unknown,
+}
+
+impl Overlap {
+    /// See [`StateMachine::has_all_applied_by`](epochal_consensus::StateMachine::has_all_applied_by). Epochs have no era before cluster version 10.
+    pub fn of(
+        own_snapshot: &[Bytes],
+        snapshot: &[Bytes],
+        commands: impl Iterator<Item = Command>,
+        shared: Option<usize>,
+    ) -> Overlap {
+        // For the snapshot's last epoch and each that follows, its era and whether we have the very entry.
+        let mut epochs = vec![(Era::default(), shared.is_some())];
+        let commands = commands.zip(1..).map(|(command, count)| {
+            if let Command::Seal(seal) = &command {
+                epochs.push((seal.era.0, Some(count) <= shared));
+            }
+            command
+        });
+        let states = (State::registered_by(own_snapshot, std::iter::empty()), State::registered_by(snapshot, commands));
+        let (Some(ours), Some(theirs)) = states else { return Overlap::Unknown };
+        epochs[0].0 = theirs.eras.0.last();
+        let is_ours = |&(epoch, (era, is_shared)): &(Epoch, (Era, bool))| {
+            is_shared || era != Era::default() && epoch <= ours.sealed && ours.eras.0.may_have(epoch, era)
+        };
+        let end = Epoch(theirs.sealed.0 + epochs.len() as u64);
+        match (theirs.sealed.0..).map(Epoch).zip(epochs).filter(is_ours).last() {
+            Some((last, _)) if last.next() == end => Overlap::Whole,
+            Some((last, _)) => Overlap::Before(last.next()),
+            None => Overlap::Unknown,
         }
     }
 }

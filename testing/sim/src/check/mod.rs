@@ -7,9 +7,12 @@ macro_rules! promise {
     };
 }
 
+mod committed;
 mod contents;
 mod pins;
 mod timing;
+
+pub(crate) use committed::CommittedLog;
 
 use crate::Simulation;
 use epochal_model::Document;

@@ -1,0 +1,201 @@
+//! A member whose disk no peer vouches for. It may be a copy's, or the peer may be a machine that was replaced.
+
+use super::{DECADES, Members, SECOND, ZONES, cut, play_with};
+use epochal_compat::{ClusterVersion, Supported};
+use epochal_sim::PREVIOUS_BUILD;
+use tokio::time::sleep;
+
+const WITHOUT_STAMPS: Supported = PREVIOUS_BUILD;
+const WITH_STAMPS: [Supported; 2] = [Supported { newest: ClusterVersion::V10, ..Supported::BUILD }, Supported::BUILD];
+
+impl Members {
+    /// Lets machines reach only those on their side. The name `c` leads to the successor on the side that has it.
+    fn part(&self, sides: &[&[&str]]) {
+        self.world.heal();
+        for (place, side) in sides.iter().enumerate() {
+            cut(&self.world, side, &sides[place + 1..].concat());
+            side.iter().filter(|_| side.contains(&"new")).for_each(|asker| self.world.misdirect(asker, "c", "new"));
+        }
+    }
+
+    /// Vacates the seat of a1, and replaces c1 while it runs. Then b1 and the successor create `shop`, and go on for so many seconds.
+    async fn replace_beside_a_vacant_seat(&mut self, seconds: u32) {
+        self.world.machine("new");
+        self.part(&[&["b", "c"], &["a", "new"]]);
+        sleep(10 * SECOND).await;
+        self.part(&[&["b", "new"], &["a"], &["c"]]);
+        // What is sent before the connections have ended would tell the old machine of its successor, once the cut heals.
+        sleep(5 * SECOND).await;
+        self.machines[2] = "new";
+        self.start(2, false);
+        sleep(10 * SECOND).await;
+        self.gateway(1).create("shop").await.unwrap();
+        sleep(seconds * SECOND).await;
+    }
+
+    async fn assert_shop_is_never_denied(&self) {
+        for seat in [0, 1].repeat(10) {
+            sleep(SECOND).await;
+            assert_ne!(self.gateway(seat).sees("shop").await, Ok(false));
+        }
+    }
+
+    async fn assert_obstacle(&self, seat: usize, words: &str) {
+        let obstacles = self.gateway(seat).run(|it| async move { it.status().await.obstacles }).await;
+        assert!(obstacles.iter().any(|it| it.contains(words)), "{obstacles:?}");
+    }
+
+    /// Turns the replaced machine off, and restarts nothing that runs.
+    async fn go_on_with_the_successor(&mut self) {
+        self.world.machine("c").kill();
+        self.part(&[&["a", "b", "new"]]);
+        if !self.world.machine("new").is_running() {
+            self.start(2, false);
+        }
+        self.await_serving("once the replaced machine was off").await;
+        assert_eq!(self.gateway(0).sees("shop").await, Ok(true));
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Mishap {
+    None,
+    MissingStamp,
+    DamagedStamp,
+    FullDisk,
+}
+
+/// The successor dies, and b1 restarts beside a1 and the replaced machine. So its log is the only whole one.
+async fn restart_with_the_only_whole_log(members: &mut Members, mishap: Mishap) {
+    let b = members.world.machine("b");
+    [members.world.machine("new"), b.clone()].iter().for_each(|machine| machine.kill());
+    match mishap {
+        Mishap::None => {}
+        Mishap::MissingStamp => {
+            let dir = b.boot().dir();
+            dir.remove("stamp").and_then(|()| dir.sync()).unwrap();
+        }
+        Mishap::DamagedStamp => assert!(b.flip_bit(|name| name.ends_with("stamp")).is_some()),
+        Mishap::FullDisk => b.set_disk_room(Some(0)),
+    }
+    members.part(&[&["a", "b", "c"]]);
+    members.start(1, false);
+    members.assert_shop_is_never_denied().await;
+    b.set_disk_room(None);
+    members.assert_shop_is_never_denied().await;
+}
+
+/// After 400 seconds the two logs no longer overlap, and only the eras show that they are of one history.
+#[test]
+fn a_member_with_the_only_whole_log_keeps_it_and_serves_beside_the_replaced_machine() {
+    use Mishap::*;
+    let [ten, newest] = WITH_STAMPS;
+    let stamps = [(ten, 400, None), (ten, 0, MissingStamp), (newest, 0, DamagedStamp), (newest, 5, FullDisk)];
+    for (build, seconds, mishap) in stamps.into_iter().chain([(WITHOUT_STAMPS, 0, None), (WITHOUT_STAMPS, 0, FullDisk)])
+    {
+        play_with(build, async |members| {
+            members.world.shrink_limits(if seconds > 100 { 200 } else { 1 });
+            members.replace_beside_a_vacant_seat(seconds).await;
+            restart_with_the_only_whole_log(members, mishap).await;
+            assert_eq!(members.gateway(0).sees("shop").await, Ok(true));
+            members.go_on_with_the_successor().await;
+        });
+    }
+}
+
+#[test]
+fn where_nothing_tells_a_replaced_machine_from_a_copy_the_member_waits_and_keeps_its_log() {
+    play_with(WITHOUT_STAMPS, async |members| {
+        members.replace_beside_a_vacant_seat(400).await;
+        restart_with_the_only_whole_log(members, Mishap::None).await;
+        members.assert_obstacle(1, "a machine that was replaced long ago").await;
+        members.go_on_with_the_successor().await;
+    });
+}
+
+#[test]
+fn a_member_that_restarts_beside_the_replaced_machine_alone_does_not_go_back_to_its_vacancy() {
+    for build in WITH_STAMPS.into_iter().chain([WITHOUT_STAMPS]) {
+        play_with(build, async |members| {
+            members.replace_beside_a_vacant_seat(0).await;
+            members.part(&[&["a", "b", "new"], &["c"]]);
+            members.await_serving("once a1 is back").await;
+            let b = members.world.machine("b");
+            let dir = b.boot().dir();
+            dir.remove("stamp").and_then(|()| dir.sync()).unwrap();
+            members.part(&[&["a", "new"], &["b", "c"]]);
+            members.start(1, false);
+            members.assert_shop_is_never_denied().await;
+            assert_eq!(members.gateway(1).leader().await, None);
+            members.go_on_with_the_successor().await;
+        });
+    }
+}
+
+#[test]
+fn a_copys_disk_beside_a_vacant_seat_stops_the_cluster_and_takes_no_log() {
+    for (build, is_third_back) in [WITH_STAMPS[0], WITHOUT_STAMPS].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        play_with(build, async |members| {
+            let world = members.world.clone();
+            world.machine("c").kill();
+            sleep(10 * SECOND).await;
+            // Without tokens, a copy that could reach its original would refuse to start.
+            cut(&world, &["x", "y", "z"], &ZONES);
+            let copies = super::let_a_copy_get_ahead(members).await;
+            copies.machines.iter().for_each(|machine| world.machine(machine).kill());
+            members.gateway(1).create("shop").await.unwrap();
+            world.machine("a").kill();
+            let own = world.machine("a").copy_disk();
+            world.machine("a").restore_disk(&world.machine("x").copy_disk());
+            if is_third_back {
+                members.start(2, false);
+                sleep(SECOND).await;
+            }
+            members.start(0, false);
+            members.assert_shop_is_never_denied().await;
+            members.assert_obstacle(1, "may lack what the one at b:9300 has applied").await;
+
+            world.machine("a").restore_disk(&own);
+            [0, 2].into_iter().for_each(|seat| members.start(seat, false));
+            members.await_serving("with the right disk").await;
+            assert_eq!(
+                [members.gateway(0).sees("shop").await, members.gateway(0).sees("copy").await],
+                [Ok(true), Ok(false)]
+            );
+        });
+    }
+}
+
+/// b1 claims its seat twice with the replaced machine, on a disk that takes nothing else. Then that disk goes back to before those claims.
+#[test]
+fn claims_that_an_older_disk_has_forgotten_hide_no_fork_while_its_clock_is_right() {
+    play_with(Supported::BUILD, async |members| {
+        let b = members.world.machine("b");
+        members.replace_beside_a_vacant_seat(0).await;
+        b.kill();
+        let older = b.copy_disk();
+        let restart = async |members: &mut Members| {
+            members.start(1, false);
+            b.set_wall_clock(DECADES + members.world.elapsed(), 1);
+            sleep(15 * SECOND).await;
+        };
+        members.part(&[&["b", "c"], &["a"], &["new"]]);
+        b.set_disk_room(Some(0));
+        restart(members).await;
+        restart(members).await;
+
+        b.set_disk_room(None);
+        b.restore_disk(&older);
+        members.part(&[&["b", "new"], &["a"], &["c"]]);
+        restart(members).await;
+        members.part(&[&["a", "b", "new"], &["c"]]);
+        members.await_serving("once a1 is back").await;
+
+        members.part(&[&["b", "new"], &["a", "c"]]);
+        members.gateway(1).create("later").await.unwrap();
+        sleep(15 * SECOND).await;
+        assert_ne!(members.gateway(0).sees("later").await, Ok(false));
+        assert_eq!(members.gateway(0).leader().await, None);
+    });
+}
