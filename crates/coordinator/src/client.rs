@@ -36,6 +36,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 /// Each attempt to register is an entry of the log, and a successor may be down for minutes.
 const PAUSE_FOR_SUCCESSOR: Duration = Duration::from_secs(2);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A data node that no majority has answered for so long cannot know how far behind it is.
+const MAX_UNHEARD: Duration = Duration::from_secs(5);
 
 /// Talks to the coordinator's members, and remembers the newest things that they have said.
 pub struct Client {
@@ -57,6 +59,8 @@ pub struct Client {
     process: Mutex<Process>,
     /// The last time of day on which most members' clocks agreed, and when that was.
     agreed_time: Mutex<Option<(i64, Instant)>>,
+    /// When the first [check-in](Self::check_in) began that no majority has answered.
+    unheard_since: Mutex<Option<Instant>>,
 }
 
 /// What was left of the leader's pause between epochs, when it last answered.
@@ -99,6 +103,7 @@ impl Client {
             following: Mutex::default(),
             process: Mutex::default(),
             agreed_time: Mutex::default(),
+            unheard_since: Mutex::default(),
         })
     }
 
@@ -348,13 +353,23 @@ impl Client {
     /// Tells the members that a data node is alive, and learns of changes. Each has `max_wait` to answer.
     pub async fn check_in(&self, node: NodeId, max_wait: Duration) {
         let request = &CheckIn { node, roster: self.roster().version };
+        self.unheard_since.lock().get_or_insert_with(Instant::now);
+        let answers = AtomicUsize::new(0);
         let tell = async |member| {
             if let Ok(Ok((sealed, roster))) = timeout(max_wait, self.rpc.call(member, request)).await {
                 self.learn_sealed(sealed);
                 self.learn_roster(roster);
+                if answers.fetch_add(1, Relaxed) + 1 >= self.majority() {
+                    *self.unheard_since.lock() = None;
+                }
             }
         };
         join_all(self.members.iter().map(tell).collect::<Vec<_>>()).await;
+    }
+
+    /// Whether this data node has long been checking in without an answer from a majority.
+    pub fn goes_unheard(&self) -> bool {
+        self.unheard_since.lock().is_some_and(|since| since.elapsed() > MAX_UNHEARD)
     }
 
     /// Has an operator's order recorded, or gives the reason why it cannot be carried out.

@@ -29,6 +29,7 @@ pub fn run(Options { address, secrets }: Options) -> Result<()> {
     match state.with_context(|| format!("asking the node at {address}"))? {
         NodeState::Serving => println!("The node at {address} is serving."),
         NodeState::Failed(reason) => bail!("the node at {address} has failed: {reason}"),
+        NodeState::Draining => bail!("the node at {address} is draining"),
         _ => bail!("the node at {address} is catching up"),
     }
     Ok(())

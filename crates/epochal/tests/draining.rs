@@ -48,3 +48,39 @@ fn a_node_is_ready_only_once_it_has_caught_up() {
     cluster.up();
     wait_until("it is ready", || ask().status.success());
 }
+
+/// The chart gives `epochal ready` to every pod as its startup probe. The others ask a gateway over HTTP, and otherwise only connect.
+#[test]
+fn the_charts_probes_pass_for_every_role_until_the_node_is_cut_off() {
+    let chart = include_str!("../../../deploy/helm/epochal/templates/nodes.yaml");
+    let between = |from: &'static str, to| chart.split(from).skip(1).map(move |rest| rest.split_once(to).unwrap().0);
+    let command = Vec::from_iter(between("command: [epochal, ", "{{").flat_map(|it| it.split(", ")));
+    let paths = Vec::from_iter(between("httpGet: {path: ", ","));
+    assert!(chart.contains("name: EPOCHAL_NODE") && paths.len() == 2, "the chart has other probes");
+    let probe = |address: &str| epochal().args(&command).env("EPOCHAL_NODE", address).output().unwrap();
+
+    let cluster = Cluster::start(3);
+    let mut addresses = vec![format!("127.0.0.1:{}", cluster.ports.first + 3)];
+    let (mut gateways, mut running) = (vec![cluster.client(0)], Vec::new());
+    for (number, roles) in (0..).zip(["gateway", "gateway,documents,terms", "documents", "terms"]) {
+        let port = cluster.ports.first + 20 + 2 * number;
+        let (process, client) = cluster.launch_node(&format!("extra{number}"), roles, port, &[]);
+        addresses.push(format!("127.0.0.1:{}", port + 1));
+        gateways.extend(roles.contains("gateway").then_some(client));
+        running.push(process);
+    }
+    for address in &addresses {
+        wait_until("the startup probe passes", || probe(address).status.success());
+        TcpStream::connect(address).unwrap();
+    }
+    for (gateway, path) in gateways.iter().flat_map(|gateway| paths.iter().map(move |path| (gateway, path))) {
+        wait_until("the probe passes", || gateway.get(path).status == 200);
+    }
+
+    cluster.down();
+    for address in &addresses[1..] {
+        wait_until("it is no longer ready", || {
+            String::from_utf8_lossy(&probe(address).stderr).contains("is catching up")
+        });
+    }
+}

@@ -53,6 +53,7 @@ pub use read::visible::Visible;
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
 pub use repositories::Present;
+pub use stalls::Unready;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
 pub use write::{Bulk, BulkOutcome, WAIT_OF_A_MIRROR};
@@ -204,11 +205,6 @@ impl Gateway {
     /// Whether it has lately been in touch with a majority of the coordinator.
     pub fn is_connected(&self) -> bool {
         self.0.watermarks.is_connected()
-    }
-
-    /// The same, and it has not been paused for long since.
-    pub fn is_surely_connected(&self) -> bool {
-        self.0.watermarks.is_surely_connected()
     }
 }
 

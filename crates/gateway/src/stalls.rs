@@ -29,12 +29,15 @@ const SURVEY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_SURVEYED: usize = 12;
 /// The timer runs only while a balancer keeps asking.
 const WATCH_FOR: Duration = Duration::from_secs(30);
+/// A balancer sends a gateway clients only once that has passed so many checks in a row. Each of several balancers needs its own.
+const CHECKS_TO_RISE: u32 = 2;
+const TIME_TO_RISE: Duration = Duration::from_secs(2);
 
 requests! {
     402 => IsWell -> bool,
 }
 
-/// Asks whether a gateway is behind a balancer, and could take another's clients.
+/// Asks whether a balancer is sending clients to a gateway, and it could take another's clients.
 #[derive(Serialize, Deserialize)]
 struct IsWell;
 
@@ -50,17 +53,38 @@ struct State {
     lost_share: f64,
     is_stalling: bool,
     stands_aside: bool,
+    /// When it passed the first check since the last that it failed, and how many it has passed.
+    passed: Option<(Instant, u32)>,
+}
+
+/// Why a load balancer is to send no clients to a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unready {
+    /// Its node is about to stop.
+    Draining,
+    /// No majority of the coordinator is in reach.
+    CutOff,
+    /// It keeps stalling, while others do not.
+    Stalling,
 }
 
 impl Gateway {
-    /// Whether its clients would be better off at other gateways. It keeps track of that only while it is asked.
-    pub fn stands_aside(&self) -> bool {
+    /// Answers a load balancer's check. The gateway keeps track of its stalls only while it is checked.
+    pub fn check_readiness(&self) -> Result<(), Unready> {
         let Stalls { state, probed } = &self.0.stalls;
         let mut state = state.lock();
         if state.watched_until.replace(Instant::now() + WATCH_FOR).is_none() {
             probed.notify_one();
         }
-        state.stands_aside
+        let readiness = state.readiness(&self.0);
+        let (since, checks) = state.passed.unwrap_or((Instant::now(), 0));
+        state.passed = readiness.ok().map(|()| (since, checks.saturating_add(1)));
+        readiness
+    }
+
+    /// Whether it fails that check since its clients would be better off at other gateways.
+    pub fn stands_aside(&self) -> bool {
+        self.check_readiness() == Err(Unready::Stalling)
     }
 }
 
@@ -68,7 +92,9 @@ impl Gateway {
 pub(crate) async fn watch(gateway: Arc<Shared>) {
     gateway.rpc.serve_with(&gateway, |gateway, IsWell| {
         let state = gateway.stalls.state.lock();
-        ready(state.watched_until.is_some() && !state.is_stalling && gateway.watermarks.is_connected())
+        let has_risen =
+            state.passed.is_some_and(|(since, checks)| checks >= CHECKS_TO_RISE && since.elapsed() >= TIME_TO_RISE);
+        ready(has_risen && !state.is_stalling && state.readiness(&gateway).is_ok())
     });
     let Stalls { state, probed } = &gateway.stalls;
     let mut next_survey = Instant::now();
@@ -102,6 +128,18 @@ pub(crate) async fn watch(gateway: Arc<Shared>) {
 }
 
 impl State {
+    fn readiness(&self, gateway: &Shared) -> Result<(), Unready> {
+        if gateway.host.is_draining() {
+            Err(Unready::Draining)
+        } else if !gateway.watermarks.is_surely_connected() {
+            Err(Unready::CutOff)
+        } else if self.stands_aside {
+            Err(Unready::Stalling)
+        } else {
+            Ok(())
+        }
+    }
+
     fn observe(&mut self, lateness: Duration) {
         let lost = if lateness > MAX_USUAL_LATENESS { lateness.min(MAX_STALL) } else { Duration::ZERO };
         let kept = 1.0 - (TICK + lost).div_duration_f64(SPAN);

@@ -215,7 +215,7 @@ pub struct MoveStatus {
     pub copied: Option<(u64, u64)>,
 }
 
-/// How a node is doing, from best to worst.
+/// How a node is doing. Those that one of its roles can be in go from best to worst.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NodeState {
     /// It has caught up, and counts towards majorities.
@@ -226,6 +226,15 @@ pub enum NodeState {
     Failed(String),
     /// It does not answer.
     Unreachable,
+    /// It would be [serving](Self::Serving), but is about to stop. Before cluster version 11 it says that it is catching up.
+    Draining,
+}
+
+impl NodeState {
+    /// Whether it counts towards majorities now, though perhaps not for long.
+    pub fn counts(&self) -> bool {
+        matches!(self, NodeState::Serving | NodeState::Draining)
+    }
 }
 
 /// One term shard.

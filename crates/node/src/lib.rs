@@ -211,8 +211,9 @@ impl Node {
         }
     }
 
-    /// Says that the process is about to end because it was asked to. Blocks.
+    /// Says that the process is about to end because it was asked to. It is no longer ready from then on. Blocks.
     pub fn prepare_to_exit(&self) {
+        self.host.begin_draining();
         self.replicas.prepare_to_exit();
     }
 
@@ -224,7 +225,15 @@ impl Node {
         let failure = self.failure.lock().clone().filter(|(_, until)| self.host.now() < *until);
         let failure = failure.map(|(reason, _)| NodeState::Failed(reason));
         let space = self.has_yet_to_tell_of_room().then_some(NodeState::CatchingUp);
-        let worst = [coordinator, gateway, failure, space].into_iter().flatten().fold(replicas, Ord::max);
+        let contact = self.client.goes_unheard().then_some(NodeState::CatchingUp);
+        let worst = match [coordinator, gateway, failure, space, contact].into_iter().flatten().fold(replicas, Ord::max)
+        {
+            NodeState::Serving if self.host.is_draining() => {
+                let is_understood = *self.cluster_version.lock() >= ClusterVersion::V11;
+                if is_understood { NodeState::Draining } else { NodeState::CatchingUp }
+            }
+            worst => worst,
+        };
         Health {
             // Whatever ailed the replicas of its last incarnation, nothing will mend it now.
             state: self.retirement.lock().clone().map_or(worst, NodeState::Failed),

@@ -202,7 +202,7 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
         for (name, durable) in sets.get(&set).copied().into_iter().flatten() {
             let node = nodes.get(name);
             let state = match node.map(|node| &node.state) {
-                Some(NodeState::Serving) => "STARTED",
+                Some(NodeState::Serving | NodeState::Draining) => "STARTED",
                 Some(NodeState::CatchingUp) => "INITIALIZING",
                 _ => "UNASSIGNED",
             };

@@ -22,6 +22,7 @@ use counts::Census;
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::Result;
+use epochal_gateway::Unready;
 use epochal_model::{NodeState, Progress, Roles};
 use serde_json::{Value as Json, json};
 
@@ -35,10 +36,11 @@ pub(crate) fn live(request: Request<'_>) -> Result<Reply> {
 /// would do no better.
 pub(crate) fn ready(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
-    let reason = match (request.gateway.is_surely_connected(), request.gateway.stands_aside()) {
-        (false, _) => "no majority of the coordinator is in reach",
-        (true, true) => "this gateway keeps stalling, while others do not",
-        (true, false) => return Ok(Reply::ok(&json!({"ready": true}))),
+    let reason = match request.gateway.check_readiness() {
+        Err(Unready::Draining) => "this node is stopping",
+        Err(Unready::CutOff) => "no majority of the coordinator is in reach",
+        Err(Unready::Stalling) => "this gateway keeps stalling, while others do not",
+        Ok(()) => return Ok(Reply::ok(&json!({"ready": true}))),
     };
     Ok(Reply::new(503, json!({"ready": false, "reason": reason}).to_string().into_bytes()))
 }
@@ -75,5 +77,6 @@ pub(crate) fn state_name(state: &NodeState) -> &'static str {
         NodeState::CatchingUp => "catching_up",
         NodeState::Failed(_) => "failed",
         NodeState::Unreachable => "unreachable",
+        NodeState::Draining => "draining",
     }
 }

@@ -92,8 +92,13 @@ impl Gauges {
     fn of_nodes(&self, status: &Status) {
         let help = "1 if there is a leader, and the coordinator and every replica set have a majority serving.";
         self.one("available", help, status.available.into());
-        let states =
-            [NodeState::Serving, NodeState::CatchingUp, NodeState::Failed(String::new()), NodeState::Unreachable];
+        let states = [
+            NodeState::Serving,
+            NodeState::CatchingUp,
+            NodeState::Failed(String::new()),
+            NodeState::Unreachable,
+            NodeState::Draining,
+        ];
         let help = "1 for the state that a node is in, as this gateway finds it.";
         let state = self.family("node_state", help, ["node", "zone", "roles", "state"]);
         let leader = self.family("node_is_leader", "1 for the member that leads the coordinator.", ["node"]);

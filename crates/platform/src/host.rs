@@ -6,7 +6,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -36,6 +36,7 @@ pub struct Host {
     /// A permit for each of the [`MEBIBYTES_FOR_READING`].
     pub(crate) room_for_reading: Arc<Semaphore>,
     pub(crate) damage_found: Arc<AtomicU64>,
+    pub(crate) is_draining: Arc<AtomicBool>,
     pub(crate) disk_claims: Arc<DiskClaims>,
     pub(crate) nodes_on_machine: Arc<AtomicUsize>,
 }
@@ -72,6 +73,7 @@ impl Host {
             in_background: Default::default(),
             room_for_reading: Semaphore::new(MEBIBYTES_FOR_READING).into(),
             damage_found: Arc::default(),
+            is_draining: Arc::default(),
             disk_claims: Arc::default(),
             nodes_on_machine: Arc::default(),
         }
@@ -282,6 +284,16 @@ impl Host {
     /// How often that has happened in this process. Damage is soon mended, but a disk that keeps causing it must go.
     pub fn damage_found(&self) -> u64 {
         self.damage_found.load(Relaxed)
+    }
+
+    /// Takes note that the process has been asked to stop.
+    pub fn begin_draining(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    /// Whether it has. It still works, but nobody is to count on that. All that tells of the node's readiness goes by this.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 
     /// Gives the bytes back as they are, unless a simulation has this machine's memory spoil them.

@@ -279,6 +279,12 @@ impl Cluster {
         self.strike(node).kill();
     }
 
+    /// Tells a node that it is about to be stopped. It runs on until it is killed.
+    pub fn begin_draining(&self, node: usize) {
+        self.harm(node);
+        self.process(node).expect("it runs").host.begin_draining();
+    }
+
     /// Lets a node leave.
     pub(crate) fn dismiss(&self, node: usize) {
         *self.state.lock().dismissals.entry(node).or_default() += 1;

@@ -44,14 +44,15 @@ impl Coordinator {
         let takes_part = || !matches!(*self.standing.borrow(), Standing::Recovering | Standing::Failed(_));
         while takes_part() {
             let others = (0..self.members.len()).filter(|&seat| seat != self.me);
-            let is_silent = async |seat: usize| {
+            // If it does not answer, its seat and whether it may only be late.
+            let silence = async |seat: usize| {
                 let answer = timeout(MEMBER_TIMEOUT, self.rpc.call(&self.members[seat], &ReadOverview(u64::MAX))).await;
-                answer.ok().and_then(Result::ok).is_none().then_some(seat)
+                (!matches!(answer, Ok(Ok(_)))).then_some((seat, answer.is_err()))
             };
-            let silent = Vec::from_iter(join_all(Vec::from_iter(others.map(is_silent))).await.into_iter().flatten());
+            let silent = Vec::from_iter(join_all(Vec::from_iter(others.map(silence))).await.into_iter().flatten());
             let is_settled = match (self.consensus.seating(), &silent[..]) {
-                (Seating::Full, []) | (_, [_, _]) => true,
-                (Seating::Vacant(seat), &[peer]) => seat == peer,
+                (Seating::Full, []) | (_, [(_, false), (_, false)]) => true,
+                (Seating::Vacant(seat), &[(peer, _)]) => seat == peer,
                 _ => false,
             };
             if is_settled {

@@ -325,20 +325,28 @@ impl Cluster {
 
     /// Like [`Cluster::start_gateway`], but it may not even listen yet.
     pub fn start_gateway_without_waiting(&self) -> (Stopping, Client) {
-        self.launch_gateway("extra", self.ports.first + 29, &[])
+        self.launch_node("extra", "gateway", self.ports.first + 29, &[])
     }
 
     fn spawn_gateway(&self, name: &str, port: u16, flags: &[&str]) -> (Stopping, Client) {
-        let gateway = self.launch_gateway(name, port, flags);
+        let gateway = self.launch_node(name, "gateway", port, flags);
         stdout(self.run(&["nodes", "wait", name]));
         gateway
     }
 
-    fn launch_gateway(&self, name: &str, port: u16, flags: &[&str]) -> (Stopping, Client) {
+    /// Starts a node with these roles in zone a, on a port for clients and the next for nodes. It may not even listen yet.
+    pub fn launch_node(&self, name: &str, roles: &str, port: u16, flags: &[&str]) -> (Stopping, Client) {
         let [http, listen] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
         let mut command = epochal();
-        command.args(["node", "--name", name, "--roles", "gateway", "--http", &http, "--listen", &listen]);
-        command.arg("--config").arg(self.dir.path().join("config/a1.toml")).args(flags);
+        command.args(["node", "--name", name, "--roles", roles, "--listen", &listen]);
+        if roles.contains("gateway") {
+            command.args(["--http", &http]);
+        }
+        let settings = std::fs::read_to_string(self.dir.path().join("config/a1.toml")).unwrap();
+        let config = self.dir.path().join(format!("{name}.toml"));
+        let shared = settings.lines().filter(|line| !line.starts_with("http ="));
+        std::fs::write(&config, Vec::from_iter(shared).join("\n")).unwrap();
+        command.arg("--config").arg(config).args(flags);
         command.arg("--dir").arg(self.dir.path().join(name));
         let log = File::create(self.dir.path().join(format!("logs/{name}.log"))).unwrap();
         let process = Stopping(command.stderr(log).spawn().unwrap());

@@ -247,7 +247,7 @@ fn best_informed(overviews: Vec<Option<Overview>>) -> Option<Progress> {
 }
 
 fn has_majorities(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> bool {
-    let serving = |node: &&NodeId| healths.get(node).is_some_and(|health| health.state == NodeState::Serving);
+    let serving = |node: &&NodeId| healths.get(node).is_some_and(|health| health.state.counts());
     let has_majority = |replicas: &[NodeId]| replicas.iter().filter(serving).count() >= majority(replicas.len());
     let sets_have =
         roster.layout.as_ref().is_some_and(|layout| layout.sets().all(|set| has_majority(layout.replicas(set))));

@@ -102,7 +102,7 @@ function remember({ watermark, shards }, zones) {
   while (samples[0].time < time - HISTORY_MS) samples.shift();
 }
 
-const STATES = { serving: "serving", catching_up: "catching up", failed: "failed", unreachable: "not answering" };
+const STATES = { serving: "serving", catching_up: "catching up", failed: "failed", unreachable: "not answering", draining: "stopping" };
 const isStalled = (progress) => progress.watermark_age_ms > STALL_MS;
 
 function showHealth({ nodes, progress, leader, available }) {

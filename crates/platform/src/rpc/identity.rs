@@ -139,6 +139,10 @@ impl Identity {
             self.hear(seat, met.cluster);
         }
         met.check_is(meant)?;
+        // Nor has it a cluster to keep to, until it has met one.
+        if self.own.seats == 0 {
+            self.expected = self.expected.or(met.cluster);
+        }
         match (self.cluster(), met.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 let [theirs, ours] = [theirs, ours].map(cluster_uuid);

@@ -139,6 +139,7 @@ impl Machine {
             versions: epochal_compat::Supported::BUILD,
             in_background: Default::default(),
             room_for_reading: tokio::sync::Semaphore::new(crate::host::MEBIBYTES_FOR_READING).into(),
+            is_draining: Arc::default(),
             disk_claims: Default::default(),
             nodes_on_machine: Default::default(),
             damage_found: Arc::default(),

@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 const CHECK_IN: Duration = Duration::from_secs(3);
 /// A node with no replica sends no reports, so this is how it hears of new sets, which the watermark soon waits for.
 const IDLE_CHECK_IN: Duration = Duration::from_millis(100);
+/// A node that has been cut off says that it serves only once it has been answered.
+const UNHEARD_CHECK_IN: Duration = Duration::from_millis(500);
 /// A new replica has caught up when it holds all that was sealed this long ago. Under a load no replica may, and then
 /// it is enough to be where the watermark was.
 const CLOSE_BEHIND: Duration = Duration::from_millis(200);
@@ -48,6 +50,7 @@ impl<'a> Tenancy<'a> {
             self.context.host.spawn(async move {
                 loop {
                     let pause = if coordinator.roster().sets_of(node).is_empty() { IDLE_CHECK_IN } else { CHECK_IN };
+                    let pause = if coordinator.goes_unheard() { pause.min(UNHEARD_CHECK_IN) } else { pause };
                     tokio::join!(biased; coordinator.check_in(node, CHECK_IN), sleep(pause));
                 }
             })
