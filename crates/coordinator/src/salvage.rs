@@ -5,7 +5,7 @@ use crate::state::Command;
 use crate::{Catalog, Fingerprint, Sealed};
 use bytes::Bytes;
 use epochal_consensus::StateMachine;
-use epochal_model::{Epoch, IndexId, Layout};
+use epochal_model::{Epoch, Index, IndexId, Layout};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,8 @@ pub struct Remains {
     pub sealed: Epoch,
     /// The end of that log may not have been committed, but it was up to this epoch.
     pub horizon: Epoch,
+    /// It was committed up to this one too, if a partition has logged a later epoch just as it was sealed.
+    pub borne_out: Epoch,
     /// Those that the log still tells the contents of.
     pub epochs: BTreeMap<Epoch, Arc<Sealed>>,
     /// The partitions, and the epochs that they own.
@@ -34,6 +36,11 @@ pub struct Remains {
 }
 
 impl Remains {
+    /// An index that the log has deleted, with the epoch of that. `None` also once the catalog has forgotten it.
+    pub fn deletion_of(&self, id: IndexId) -> Option<(&Arc<Index>, Epoch)> {
+        self.catalog.entry(id).and_then(|entry| Some((&entry.index, entry.deleted?)))
+    }
+
     /// `None` if none of the disks has the log of a cluster that was laid out.
     pub async fn read(hosts: &[Host]) -> io::Result<Option<Remains>> {
         Remains::read_through(hosts, Epoch(u64::MAX)).await
@@ -49,6 +56,7 @@ impl Remains {
             origin: founding.size.origin,
             sealed: state.sealed.min(last),
             horizon: state.horizon,
+            borne_out: state.horizon,
             epochs: std::mem::take(&mut replay.epochs.lock()),
             layout: layout.clone(),
             last_index: IndexId(state.last_index),

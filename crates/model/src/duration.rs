@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+const NANOS_IN_A_DAY: u128 = 24 * 60 * 60 * 1_000_000_000;
+
 /// Reads one such as `500ms` or `2d`.
 pub fn read_duration(text: &str) -> Option<Duration> {
     let (count, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
@@ -16,5 +18,13 @@ pub fn read_duration(text: &str) -> Option<Duration> {
         "" if count == "0" => Some(Duration::ZERO),
         _ => None,
     };
-    Some(unit?.saturating_mul(count.parse().ok()?))
+    // No unit makes it longer than so many days, which any clock can still add.
+    let nanos = unit?.as_nanos() * u128::from(count.parse::<u64>().ok()?);
+    (nanos <= u128::from(u32::MAX) * NANOS_IN_A_DAY).then(|| Duration::from_nanos_u128(nanos))
+}
+
+#[test]
+fn a_long_time_can_be_given_in_a_small_unit() {
+    assert_eq!(read_duration("31536000000ms"), read_duration("365d"));
+    assert_eq!(read_duration("4294967296d"), None);
 }

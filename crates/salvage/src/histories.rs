@@ -29,7 +29,7 @@ pub async fn read_remains(hosts: &[Host]) -> io::Result<Option<Remains>> {
     }
 
     let sealed_as = |epoch: &Epoch| remains.epochs.get(epoch)?.fingerprints.0.own;
-    let mut overruled = Vec::new();
+    let (mut overruled, mut borne_out) = (Vec::new(), remains.horizon);
     for ((epoch, _), fingerprints) in logged {
         let Some(sealed) = sealed_as(&epoch) else { continue };
         let (same, others): (Vec<_>, Vec<_>) = fingerprints.into_iter().partition(|&it| it == sealed);
@@ -39,10 +39,13 @@ pub async fn read_remains(hosts: &[Host]) -> io::Result<Option<Remains>> {
         } else if epoch > remains.horizon && !others.is_empty() {
             let abandoned = remains.epochs.range(epoch..).filter_map(|(epoch, _)| sealed_as(epoch)).collect();
             let before = Remains::read_through(hosts, Epoch(epoch.0 - 1)).await?;
-            return Ok(before.map(|before| Remains { abandoned, ..before }));
+            return Ok(before.map(|before| Remains { abandoned, borne_out, ..before }));
+        }
+        if !same.is_empty() {
+            borne_out = borne_out.max(epoch);
         }
     }
-    Ok(Some(Remains { abandoned: overruled.into_iter().collect(), ..remains }))
+    Ok(Some(Remains { abandoned: overruled.into_iter().collect(), borne_out, ..remains }))
 }
 
 fn fingerprints_in(host: &Host, id: PartitionId, cluster: u64) -> io::Result<BTreeMap<Epoch, Fingerprint>> {

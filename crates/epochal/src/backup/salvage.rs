@@ -138,6 +138,13 @@ fn newest_indexes(remains: &Remains, survivors: &[&Survivor]) -> Result<Vec<Arc<
     }
     mentions.sort_by_key(|&(epoch, _)| epoch);
     let by_name: BTreeMap<_, _> = mentions.into_iter().map(|(_, index)| (index.name.clone(), index)).collect();
+    for (name, _) in by_name.iter().filter(|(_, index)| index.id > remains.last_index) {
+        writeln!(
+            stdout(),
+            "[{name}] was made later than the coordinator's log tells, so it has no aliases. If a switch made it, it may have \
+             documents that its source lacks."
+        )?;
+    }
     Ok(by_name.into_values().collect())
 }
 
@@ -152,11 +159,26 @@ fn add_unlisted_indexes(
     let logged = survivor.indexes_after(Epoch(0))?;
     for id in BTreeSet::from_iter(survivor.stored_indexes().into_iter().chain(logged.keys().copied())) {
         let is_deleted = id <= remains.last_index || logged.contains_key(&id);
-        if is_deleted && survivor.epoch() == last_epoch || indexes.iter().any(|index| index.id == id) {
+        let deletion = remains.deletion_of(id);
+        // The end of a member's log may never have been committed, and the partitions have then gone on without it.
+        let doubted = deletion.filter(|&(_, epoch)| epoch > remains.borne_out && epoch <= survivor.epoch());
+        // The catalog forgets a deleted index only below its horizon.
+        let at_the_latest = if id <= remains.last_index { remains.horizon } else { last_epoch };
+        let is_gone = is_deleted && survivor.epoch() >= deletion.map_or(at_the_latest, |(_, epoch)| epoch);
+        if is_gone && doubted.is_none() || indexes.iter().any(|index| index.id == id) {
             continue;
         }
         let page = survivor.scan(id, 0)?;
         if page.documents.is_empty() && page.next.is_none() {
+            continue;
+        }
+        if let Some((index, _)) = doubted.filter(|(own, _)| indexes.iter().all(|index| index.name != own.name)) {
+            writeln!(
+                stdout(),
+                "The coordinator's log deletes [{}], but no partition bears that out. It is saved, without its aliases.",
+                index.name
+            )?;
+            indexes.push(index.clone());
             continue;
         }
         let (kind, fate) =

@@ -21,6 +21,8 @@ pub struct PrivateCluster {
     url: String,
     pub gateway: Client,
     processes: Vec<NodeProcess>,
+    /// Whether it is being founded, so that its status may not have all of its nodes yet.
+    is_new: bool,
 }
 
 struct NodeProcess {
@@ -66,8 +68,9 @@ impl PrivateCluster {
         if gateway.settings.security.guards_clients() {
             Credentials::get()?;
         }
+        let (processes, is_new) = (Vec::new(), !founding.is_empty());
         let mut cluster =
-            PrivateCluster { program: program.into(), gateway: Client::new(&url), url, processes: Vec::new() };
+            PrivateCluster { program: program.into(), gateway: Client::new(&url), url, processes, is_new };
         for node in nodes {
             let http = if node.name == gateway.name { &address } else { "127.0.0.1:0" };
             let settings = Settings { http: has(node, Role::Gateway).then(|| http.into()), ..node.settings.clone() };
@@ -114,7 +117,9 @@ impl PrivateCluster {
     fn ensure_serving(&self) -> Result<()> {
         let Status { leader, nodes, .. } = self.status()?;
         let serves = |name: &str| nodes.iter().any(|node| node.name == name && node.state == "serving");
-        match self.processes.iter().find(|process| !serves(&process.name)) {
+        // One that has been removed may still be among the launcher's.
+        let is_awaited = |name: &str| self.is_new || nodes.iter().any(|node| node.name == name);
+        match self.processes.iter().find(|process| is_awaited(&process.name) && !serves(&process.name)) {
             Some(NodeProcess { name, log, .. }) => Err(anyhow!("{name} does not serve. {}", tail_of_log(log))),
             None => leader.map(drop).context("the coordinator has no leader"),
         }

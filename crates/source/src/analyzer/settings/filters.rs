@@ -211,7 +211,9 @@ impl Reader<'_> {
     /// stages that come `earlier`, as the text that they are to match will have been.
     fn synonyms(&mut self, options: &Options, is_graph: bool, earlier: &Pipeline) -> Result<WordFilter, Error> {
         options.get("updateable");
-        let expands = options.flag("expand", true)?;
+        // The first release took any other word for `true`.
+        let expands =
+            options.flag("expand", true).or_else(|it| (self.rules == AnalysisRules::V7).then_some(true).ok_or(it))?;
         let is_lenient = options.flag("lenient", false)?;
         if options.text("format")?.is_some_and(|format| format != "solr") {
             return Err(options.unfit("format", "solr"));
