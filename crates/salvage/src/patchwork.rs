@@ -9,7 +9,7 @@ use epochal_edits::documents::{self, TOMBSTONE_TTL};
 use epochal_model::{Epoch, IndexId, LogTime, Seq};
 use epochal_store::{Damage, Row, Snapshot};
 use hashbrown::HashMap;
-use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
+use std::{cmp::Reverse, collections::BTreeSet, iter::successors, ops::Range};
 
 /// One copy of the index.
 pub(crate) struct Piece<'a> {
@@ -102,9 +102,12 @@ impl Patchwork {
         rows.sort_unstable();
 
         let is_exact = |it: &&Surveyed| !it.piece.is_outvoted && it.piece.whole_through >= best.piece.whole_through;
-        let is_known =
-            |seq| made_up_for.contains(&seq) || surveyed.iter().filter(is_exact).any(|it| it.knows(seq, best.piece));
-        let is_whole = best.piece.gaps.is_empty() && best.unread.iter().cloned().flatten().all(is_known);
+        let known_until = |&seq: &Seq| {
+            let ends = surveyed.iter().filter(is_exact).map(|it| it.known_until(seq, best.piece));
+            ends.chain(made_up_for.get(&seq).map(|_| seq + 1)).max().filter(|&end| end > seq)
+        };
+        let are_known = |seqs: &Range<Seq>| successors(Some(seqs.start), known_until).any(|seq| seq >= seqs.end);
+        let is_whole = best.piece.gaps.is_empty() && best.unread.iter().all(are_known);
         Some(Patchwork { rows, is_whole })
     }
 }
@@ -162,15 +165,24 @@ impl Piece<'_> {
 
 impl Surveyed<'_> {
     fn reads(&self, seq: Seq) -> bool {
-        self.unread.get(self.unread.partition_point(|seqs| seqs.end <= seq)).is_none_or(|seqs| seq < seqs.start)
+        seq < self.read_until(seq)
+    }
+
+    /// It has read the seqs from this one up to the one that it gives.
+    fn read_until(&self, seq: Seq) -> Seq {
+        self.unread.get(self.unread.partition_point(|seqs| seqs.end <= seq)).map_or(Seq::MAX, |seqs| seqs.start)
     }
 
     /// Whether it can tell what the best piece has at a seq.
     fn knows(&self, seq: Seq, best: &Piece) -> bool {
+        seq < self.known_until(seq, best)
+    }
+
+    /// It [knows](Self::knows) the seqs from this one up to the one that it gives.
+    fn known_until(&self, seq: Seq, best: &Piece) -> Seq {
         let Surveyed { piece, stored_end, .. } = *self;
-        let has_had_it =
-            seq < stored_end || piece.checkpoint.0 >= best.checkpoint.0 || piece.has_true_seqs_at(best.checkpoint.0);
-        has_had_it && self.reads(seq)
+        let has_had_all = piece.checkpoint.0 >= best.checkpoint.0 || piece.has_true_seqs_at(best.checkpoint.0);
+        self.read_until(seq).min(if has_had_all { Seq::MAX } else { stored_end })
     }
 
     /// Whether its checkpoint is later than all that is known of a document, and shows that it has been deleted.
@@ -196,22 +208,26 @@ impl Surveyed<'_> {
     }
 }
 
-/// Visits each living row that can be read, and whose vectors can, with its id, and gives the seqs that cannot, one by one.
+/// Visits each living row that can be read, and whose vectors can, with its id, and gives the seqs that cannot, row by row.
 pub(crate) fn read_rows(snapshot: &Snapshot, mut visit: impl FnMut(String, Row)) -> Vec<Range<Seq>> {
     let (mut unread, mut blob, mut from) = (Vec::new(), Vec::new(), 0);
+    let mut read = |row: Row| {
+        documents::Stored::of(row).verify_vectors(snapshot);
+        visit(documents::id(&row, &mut blob), row);
+    };
+    let mut steps = snapshot.steps_over_rows();
     loop {
-        let read = Damage::catch(|| {
+        let scan = Damage::catch(|| {
             for row in snapshot.rows_in(from..Seq::MAX) {
-                from = row.seq();
-                documents::Stored::of(row).verify_vectors(snapshot);
-                visit(documents::id(&row, &mut blob), row);
-                from += 1;
+                from = row.seq() + 1;
+                unread.extend(Damage::catch(|| read(row)).err().map(|_| row.seq()..from));
             }
         });
-        if read.is_ok() {
-            return unread;
+        // The seqs themselves are damaged, and billions may lie between two rows. To find one by its seq takes fewer of them.
+        let Some(step) = scan.err().and_then(|_| steps.find(|step| step.end > from)) else { return unread };
+        if step.end - step.start > 1 || Damage::catch(|| snapshot.row(step.start).map(&mut read)).is_err() {
+            unread.push(step.start.max(from)..step.end);
         }
-        unread.push(from..from + 1);
-        from += 1;
+        from = step.end;
     }
 }

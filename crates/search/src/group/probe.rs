@@ -6,7 +6,7 @@ use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
 use epochal_model::{Error, GroupId, Seq, Term};
-use epochal_store::{BLOCK, Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Part, Postings, Snapshot, count_values};
 use std::ops::Range;
 
 /// If a part has so many lists of one block, they are united. Each would otherwise be opened, or take a walk through all seqs.
@@ -81,7 +81,8 @@ impl<'a> ListReader<'a> {
             move |part: &Part| ends.is_some_and(|(first, last)| part.seqs().start <= last && first < part.seqs().end);
         let reached = self.postings.iter().filter(move |(part, ..)| is_reached(part)).map(|(_, postings, _)| postings);
         reached.clone().for_each(Postings::prefetch);
-        reached
+        // A pattern may have thousands of lists in one part.
+        reached.inspect(|_| count_values(seqs.len()))
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Cluster {
     indexes: Vec<Index>,
     pinned: Vec<Epoch>,
     next_seq: Seq,
+    /// Its seqs leap after this epoch, as in a forced promotion, so that merges make vast segments.
+    pub leap: Option<Epoch>,
     /// That of the next epoch, and that by which its versions are indexed.
     version: ClusterVersion,
     indexed_by: ClusterVersion,
@@ -93,6 +95,7 @@ impl Cluster {
             history: vec![Collection::new()],
             pinned: Vec::new(),
             next_seq: 0,
+            leap: None,
             version: ClusterVersion::NEWEST,
             indexed_by: ClusterVersion::NEWEST,
             seq_nos: BTreeMap::new(),
@@ -158,6 +161,7 @@ impl Cluster {
             let changes = Vec::from_iter(changes.remove(&group).map(|changes| (self.index.id, changes)));
             replicas.iter().for_each(|store| store.apply(&head, &changes).unwrap());
         }
+        self.next_seq += if self.leap == Some(epoch) { 1 << 36 } else { 0 };
         self.history.push(collection);
         self.indexes.push(self.index.clone());
         self.pinned.extend(pinned.then_some(epoch));

@@ -26,6 +26,7 @@ pub async fn cluster_of(world: &World, schema: Schema, random: &mut Random, byte
     let mut cluster = Cluster::start(world, schema, groups, shards, random.pick(bytes)).await;
     // The others are like indexes of version 9.
     cluster.index.keeps_words_together.0 = !(u32::from(groups) + shards).is_multiple_of(3);
+    cluster.leap = (shards == 16 && groups % 2 == 1).then_some(epochal_model::Epoch(2));
     cluster
 }
 

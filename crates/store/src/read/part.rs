@@ -50,6 +50,13 @@ impl<'a> Part<'a> {
         }
     }
 
+    /// Its rows, if it is so vast that its postings hold those, and not offsets.
+    #[inline]
+    pub(super) fn vast_rows(&self) -> Option<&'a epochal_segment::Rows> {
+        let Kind::Segment(segment, _) = self.kind else { return None };
+        segment.rows.is_vast().then_some(&segment.rows)
+    }
+
     /// Whether it has yet to be flushed. Its lists then have nothing beside their postings.
     pub fn is_memtable(&self) -> bool {
         matches!(self.kind, Kind::Memtable(..))

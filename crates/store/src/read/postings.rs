@@ -6,7 +6,7 @@ use epochal_model::{Seq, Term};
 use epochal_segment::codec::{bisect, gallop, prefetch};
 use epochal_segment::column::Bounds;
 use epochal_segment::{BLOCK, Key, Mask, Masks, SUPERBLOCK, mask};
-use epochal_segment::{CHUNK, Decoded, Extremes, Features, List, ListBounds, ListValues, Payload};
+use epochal_segment::{CHUNK, Decoded, Extremes, Features, List, ListBounds, ListValues, Payload, Rows};
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
@@ -32,8 +32,8 @@ enum Of<'a> {
         term: TermId,
         max_frequency: u32,
     },
-    /// The offsets of a [union](super::union).
-    United(&'a [u32]),
+    /// The offsets of a [union](super::union). In a vast segment, which is then given, they are rows.
+    United(&'a [u32], Option<&'a Rows>),
 }
 
 #[allow(clippy::len_without_is_empty, reason = "it is never empty")]
@@ -47,8 +47,9 @@ impl<'a> Postings<'a> {
 
     pub(super) fn of_union(part: Part<'a>, offsets: &'a [u32]) -> Option<Postings<'a>> {
         let (base, end) = (part.seqs().start, part.seqs().end.min(part.unborn));
-        let len = offsets.partition_point(|&offset| base + Seq::from(offset) < end);
-        (len > 0).then_some(Postings { of: Of::United(offsets), base, end, len })
+        let whole = Postings { of: Of::United(offsets, part.vast_rows()), base, end, len: offsets.len() };
+        let len = offsets.partition_point(|&offset| whole.seq(offset) < end);
+        (len > 0).then_some(Postings { len, ..whole })
     }
 
     #[cold]
@@ -151,7 +152,7 @@ impl<'a> Postings<'a> {
         self.seq(match self.of {
             Of::Segment(list) if self.len == list.len => list.last(block),
             Of::Segment(list) => list.decode(block, &mut [0; BLOCK])[self.places(block).len() - 1],
-            Of::United(offsets) => offsets[self.places(block).end - 1],
+            Of::United(offsets, _) => offsets[self.places(block).end - 1],
             Of::Memtable { memtable, term, .. } => {
                 offset(memtable.terms.of(term).list(term.local())[self.places(block).end - 1])
             }
@@ -162,7 +163,7 @@ impl<'a> Postings<'a> {
     pub fn prefetch(&self) {
         match self.of {
             Of::Segment(list) => list.prefetch(),
-            Of::United(_) => {}
+            Of::United(..) => {}
             Of::Memtable { memtable, term, .. } => {
                 let terms = memtable.terms.of(term);
                 let list = &terms.list(term.local())[..self.len];
@@ -270,7 +271,7 @@ impl<'a> Postings<'a> {
     pub fn attachments(&self, term: &[u8], places: &[u32], mut each: impl FnMut(&[u8])) {
         match self.of {
             Of::Segment(list) => list.payload().read_attachments(places, each),
-            Of::United(_) => unreachable!("lists are not united if their attachments are wanted"),
+            Of::United(..) => unreachable!("lists are not united if their attachments are wanted"),
             Of::Memtable { memtable, .. } => {
                 let (mut seqs, mut bytes) = (Vec::new(), Vec::new());
                 self.append_seqs(places, &mut seqs);
@@ -291,7 +292,7 @@ impl<'a> Postings<'a> {
         let wanted = wanted & mask::first(self.places(block).len());
         match self.of {
             Of::Segment(list) if wanted == Mask::MAX => list.append_frequencies(block, out),
-            Of::United(_) => mask::extend(out, wanted, |_| 1),
+            Of::United(..) => mask::extend(out, wanted, |_| 1),
             Of::Segment(list) => {
                 list.read_block(block, |block| mask::extend(out, wanted, |place| block.frequency(place)));
             }
@@ -307,7 +308,7 @@ impl<'a> Postings<'a> {
     pub(super) fn repeating(&self, block: usize) -> Mask {
         match self.of {
             Of::Segment(list) => list.repeating(block) & mask::first(self.places(block).len()),
-            Of::Memtable { max_frequency: 1, .. } | Of::United(_) => 0,
+            Of::Memtable { max_frequency: 1, .. } | Of::United(..) => 0,
             Of::Memtable { memtable, term, .. } => {
                 let places = self.places(block);
                 let mut postings = [0; BLOCK];
@@ -322,7 +323,7 @@ impl<'a> Postings<'a> {
         match self.of {
             Of::Segment(list) => list.max_frequencies(blocks, out),
             Of::Memtable { max_frequency, .. } => out[..blocks.len()].fill(max_frequency),
-            Of::United(_) => out[..blocks.len()].fill(1),
+            Of::United(..) => out[..blocks.len()].fill(1),
         }
     }
 
@@ -394,7 +395,7 @@ impl<'a> Postings<'a> {
         let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.probe(seqs, out),
-            Of::United(offsets) => self.find_among(offsets, seqs, |place| out[place] = out[place].max(1)),
+            Of::United(offsets, _) => self.find_among(offsets, seqs, |place| out[place] = out[place].max(1)),
             Of::Memtable { memtable, term, .. } => {
                 self.search(memtable, term, seqs, |place, frequency| out[place] = out[place].max(frequency));
             }
@@ -408,7 +409,7 @@ impl<'a> Postings<'a> {
         let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.contains(seqs, out),
-            Of::United(offsets) => self.find_among(offsets, seqs, |place| out[place] = true),
+            Of::United(offsets, _) => self.find_among(offsets, seqs, |place| out[place] = true),
             Of::Memtable { memtable, term, .. } => {
                 self.search(memtable, term, seqs, |place, frequency| out[place] |= frequency > 0);
             }
@@ -423,13 +424,32 @@ impl<'a> Postings<'a> {
     }
 
     /// Reports the places of the seqs that are in a union.
-    fn find_among(&self, offsets: &[u32], seqs: &[Seq], mut report: impl FnMut(usize)) {
-        // Each side skips to the other's next, so the steps go by the shorter.
+    fn find_among(&self, offsets: &[u32], seqs: &[Seq], report: impl FnMut(usize)) {
+        match self.of {
+            Of::United(_, Some(rows)) => {
+                self.leapfrog(offsets, seqs, (|seq| rows.row_near(seq), |row| rows.seq(row)), report)
+            }
+            _ => {
+                let base = self.base;
+                self.leapfrog(offsets, seqs, (|seq| (seq - base) as u32, |offset| base + Seq::from(offset)), report);
+            }
+        }
+    }
+
+    /// Each side skips to the other's next, so the steps go by the shorter. A seq's offset is the first that is not before it.
+    #[inline]
+    fn leapfrog(
+        &self,
+        offsets: &[u32],
+        seqs: &[Seq],
+        (offset_of, seq_of): (impl Fn(Seq) -> u32, impl Fn(u32) -> Seq),
+        mut report: impl FnMut(usize),
+    ) {
         let (mut at, mut place) = (0, 0);
         while place < seqs.len() {
-            let wanted = (seqs[place] - self.base) as u32;
+            let wanted = offset_of(seqs[place]);
             at = gallop(at, self.len, |at| offsets[at] < wanted);
-            let Some(next) = offsets[..self.len].get(at).map(|&offset| self.base + Seq::from(offset)) else { return };
+            let Some(next) = offsets[..self.len].get(at).map(|&offset| seq_of(offset)) else { return };
             place = gallop(place, seqs.len(), |place| seqs[place] < next);
             while seqs.get(place) == Some(&next) {
                 report(place);
@@ -474,7 +494,7 @@ impl<'a> Postings<'a> {
     pub(super) fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
         match self.of {
             Of::Segment(list) => &list.decode(block, out)[..self.places(block).len()],
-            Of::United(offsets) => {
+            Of::United(offsets, _) => {
                 let offsets = &offsets[self.places(block)];
                 out[..offsets.len()].copy_from_slice(offsets);
                 &out[..offsets.len()]
@@ -506,14 +526,19 @@ impl<'a> Postings<'a> {
     pub(super) fn seq(&self, offset: u32) -> Seq {
         match self.of {
             Of::Segment(list) => list.rows.seq_of_posting(offset),
-            Of::Memtable { .. } | Of::United(_) => self.base + Seq::from(offset),
+            Of::United(_, Some(rows)) => rows.seq(offset),
+            Of::Memtable { .. } | Of::United(_, None) => self.base + Seq::from(offset),
         }
     }
 
     /// What the offsets count from, unless the segment is so vast that they are rows.
     #[inline]
     pub(super) fn base(&self) -> Option<Seq> {
-        (!matches!(self.of, Of::Segment(list) if list.rows.is_vast())).then_some(self.base)
+        match self.of {
+            Of::Segment(list) if list.rows.is_vast() => None,
+            Of::United(_, Some(_)) => None,
+            _ => Some(self.base),
+        }
     }
 }
 

@@ -48,7 +48,7 @@ pub struct TermSet<'a> {
 /// One part's postings of some terms.
 #[derive(Default, Hash)]
 struct Union {
-    /// Those of the short lists, as distances from the part's first seq. They ascend.
+    /// Those of the short lists, as distances from the part's first seq, or in a vast one as rows. They ascend.
     offsets: Vec<u32>,
     long_lists: Vec<Term>,
 }
@@ -79,7 +79,7 @@ impl Union {
     }
 
     fn put_in_order(&mut self, part: Part) {
-        let span = (part.seqs().end - part.seqs().start) as usize;
+        let span = part.vast_rows().map_or(part.seqs().end - part.seqs().start, |rows| rows.len().into()) as usize;
         if span > SEQS_PER_POSTING * self.offsets.len() {
             self.offsets.sort_unstable();
             return self.offsets.dedup();
@@ -138,14 +138,11 @@ impl Drop for Lent {
 }
 
 impl Snapshot {
-    /// One list with the postings of several of a part's, each with the frequency 1. `None` if the part cannot have such a
-    /// list. It takes four bytes a posting, until the snapshot is dropped.
+    /// One list with the postings of several of a part's, each with the frequency 1. `None` if
+    /// it would be empty. It takes four bytes a posting, until the snapshot is dropped.
     pub fn unite<'a>(&'a self, part: Part<'a>, lists: impl Iterator<Item = Postings<'a>>) -> Option<Postings<'a>> {
         let mut union = Union::default();
-        for postings in lists {
-            postings.base()?;
-            union.add(postings);
-        }
+        lists.for_each(|postings| union.add(postings));
         union.put_in_order(part);
         Postings::of_union(part, &self.lent.keep(Arc::new((union, 0))).offsets)
     }
@@ -192,7 +189,7 @@ impl Snapshot {
                 let mut work = 1 + word.len() / BYTES_PER_TERM;
                 match (set.has)(word).then(|| cursor.postings(part)).flatten() {
                     None => {}
-                    Some(postings) if postings.len() <= MAX_MERGED_POSTINGS && postings.base().is_some() => {
+                    Some(postings) if postings.len() <= MAX_MERGED_POSTINGS => {
                         work += postings.len() / POSTINGS_PER_TERM;
                         union.add(postings);
                     }
