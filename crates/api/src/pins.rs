@@ -1,7 +1,7 @@
 //! Points in time, which the rest of Epochal calls pins.
 
 use crate::names::{self, Resolved, Selection};
-use crate::reply::Reply;
+use crate::reply::{Reply, transposed};
 use crate::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
@@ -48,15 +48,11 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     };
     // The name may stand for something else in the epoch that was pinned. A pin that has ended already shows nothing.
     let checking = Box::pin(check(&request, index, None, Some(PinUse { pin, keep_alive: None })));
-    let epoch = match request.gateway.before_handing_out(pin, checking).await {
-        // A follower's is one of its source's.
-        Ok(pinned) => pinned.epoch,
+    let pinned = match request.gateway.before_handing_out(pin, checking).await {
+        // A follower's epoch is one of its source's.
+        Ok(pinned) => pinned.map(drop),
         Err(failure) if failure.is_pin_missing() => {
-            if stale {
-                seen
-            } else {
-                pin.epoch
-            }
+            Read { epoch: if stale { seen } else { pin.epoch }, stale, expiry: None, value: () }
         }
         Err(failure) => {
             request.gateway.abandon_pin(pin, request.deadline.left()).await;
@@ -67,8 +63,9 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
         "pit_id": encode(pin),
         "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
         "creation_time": request.deadline.now.0,
-        "epoch": epoch,
+        "epoch": pinned.epoch,
     }))
+    .no_newer_than(&pinned)
     .telling_of(gateway.untold(pin)))
 }
 
@@ -93,7 +90,7 @@ async fn check(
         Ok(index.name.clone())
     };
     let options = ReadOptions { min_epoch, pin, timeout: request.deadline.left() };
-    request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?.transpose()
+    transposed(request.read(options, |reader| std::future::ready(Ok(look(&reader)))).await?)
 }
 
 pub async fn close(request: Request<'_>) -> Result<Reply> {

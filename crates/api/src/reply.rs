@@ -299,7 +299,18 @@ impl From<Failure> for Reply {
         let mut out = vec![b'{'];
         failure.write_error(&mut out);
         emit!(&mut out, r#","status":"#, failure.status, "}");
-        Reply::error(failure.status, out)
+        Reply { is_stale: failure.is_stale, ..Reply::error(failure.status, out) }
+    }
+}
+
+/// A read's failure by itself, which keeps the mark of a stale read, or else its value with its snapshot.
+pub fn transposed<T>(Read { epoch, stale, expiry, value }: Read<Result<T>>) -> Result<Read<T>> {
+    match value {
+        Ok(value) => Ok(Read { epoch, stale, expiry, value }),
+        Err(mut failure) => {
+            failure.is_stale = stale;
+            Err(failure)
+        }
     }
 }
 

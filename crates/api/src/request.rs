@@ -132,6 +132,11 @@ impl<'a> Request<'a> {
         self.gateway.read_for(self.account, options, move |reader| body(reader.asked_at(now)))
     }
 
+    /// See [`Gateway::check_takes_changes`].
+    pub async fn check_takes_changes(&self) -> Result<()> {
+        Ok(Box::pin(self.gateway.check_takes_changes(self.key_of_whole()?, self.deadline.left())).await?)
+    }
+
     /// The body as a JSON object, which is empty if there is no body.
     pub fn object(&self, name: &'static str) -> Result<Object> {
         if self.body.trim_ascii().is_empty() {

@@ -58,6 +58,9 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
     let segments = segments(path)?;
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
     let (index, rest) = split_index(&segments);
+    if changes_a_definition((method.as_str(), index, rest)) {
+        request.check_takes_changes().await?;
+    }
     // hyper leaves out the body of a reply to HEAD.
     match (method.as_str(), index, rest) {
         ("GET" | "POST", _, ["_search"]) => search::search(request, index, Form::Plain).await,
@@ -165,6 +168,18 @@ async fn run_endpoint(method: &Method, path: &str, request: Request<'_>, more: &
             None => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
         },
     }
+}
+
+fn changes_a_definition((method, index, rest): Route) -> bool {
+    matches!(method, "PUT" | "POST" | "DELETE")
+        && match rest {
+            [] => index.is_some(),
+            ["_mapping" | "_mappings" | "_settings" | "_block" | "_close" | "_open" | "_alias" | "_aliases", ..]
+            | ["_index_template" | "_template" | "_scripts", ..]
+            | ["_search", "pipeline", ..]
+            | ["_epochal", "fills" | "restore", ..] => true,
+            _ => false,
+        }
 }
 
 fn template_kind(api: &str) -> TemplateKind {

@@ -56,6 +56,13 @@ pub struct JobAnswer {
     pub body: String,
 }
 
+impl JobAnswer {
+    /// Whether a client is done with the request, and does not try again.
+    pub(crate) fn is_final(&self) -> bool {
+        self.status < 429
+    }
+}
+
 /// A step of a request. It is proposed under the request's key, like a plain [`Bookmark`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStep {

@@ -5,9 +5,13 @@
 
 use crate::{GlobalState, JobId};
 use bytes::Bytes;
-use epochal_model::{Alias, Epoch, Error, ErrorKind, Fill, IndexId, Schema, Seq, Sharding, WallTime};
+use epochal_compat::Since;
+use epochal_model::{Alias, Epoch, Error, ErrorKind, Fill, IndexId, LogTime, Schema, Seq, Sharding, WallTime};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
+
+/// After a forced promotion, no new version may get the `_seq_no` of a write that was lost. This is 13 days' at the highest rate.
+pub(crate) const SEQ_LEAP: Seq = 1 << 36;
 
 /// A cluster's part in replication. An ordinary one has none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +20,10 @@ pub struct Replication {
     pub following: Option<Following>,
     /// The last epoch that may have clients' writes, if a follower has taken its place.
     pub fenced: Option<Epoch>,
+    /// That follower's number, unless the fence is older than this field, or its claim could not be read.
+    pub successor: Since<11, Option<u64>>,
+    /// Where a new index's seqs begin. It is above that of any write which a forced promotion has lost.
+    pub least_seq: Since<11, Seq>,
 }
 
 /// The state of a follower.
@@ -37,6 +45,8 @@ pub struct Following {
     pub last_index: u32,
     /// Set once it has ended.
     pub promotion: Option<Promotion>,
+    /// Whether a planned promotion may go without the deletes that a snapshot of cluster version 10 lacks.
+    pub forgets_deletes: Since<11, bool>,
 }
 
 /// One of a follower's epochs, at which it holds exactly what its source did at one of its own.
@@ -74,13 +84,17 @@ pub enum FollowerOrder {
     Force,
 }
 
-/// What an operator asks for.
+/// What is asked for outside of a job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ReplicationChange {
     /// Gives a follower an order, and perhaps another [`Following::allows_stale_reads`].
     Order(FollowerOrder, Option<bool>),
     /// Has a fenced source take writes again.
     LiftFence,
+    /// Orders a planned promotion that [forgets deletes](Following::forgets_deletes). From cluster version 11, like the next.
+    PromoteWithoutDeletes,
+    /// A gateway has found a claim that the backup's job may never see. See [`Replication::successor`].
+    Fence(Option<u64>),
 }
 
 /// What the job of a follower or of a continuous backup asks for.
@@ -101,6 +115,10 @@ pub enum ReplicationEffect {
     Promote(bool),
     /// Has the source take no more writes.
     Fence,
+    /// The same, for this [successor](Replication::successor). From cluster version 11, like the next.
+    FenceFor(u64),
+    /// Takes back the order for a planned promotion, since another follower has the source's place.
+    Withdraw,
 }
 
 /// All that is defined at one epoch. Unlike the JSON of a backup, it gives a follower the very same mappings.
@@ -140,6 +158,10 @@ pub struct Adoption {
     pub seqs: BTreeMap<IndexId, Seq>,
     /// Some of the source's [`KeyPage::records`].
     pub keys: Bytes,
+    /// A log time that the source has reached, by which its keys expire.
+    pub source_time: Since<11, Option<LogTime>>,
+    /// The source's [`Replication::least_seq`].
+    pub least_seq: Since<11, Seq>,
 }
 
 /// Some of a cluster's idempotency keys, for its follower.
@@ -154,6 +176,12 @@ pub struct KeyPage {
 }
 
 impl Replication {
+    /// [`Replication::least_seq`], also where an earlier release has forced the promotion.
+    pub fn first_seq(&self) -> Seq {
+        let has_lost_writes = self.following.as_ref().and_then(|it| it.promotion).is_some_and(|it| !it.is_lossless);
+        self.least_seq.0.max(if has_lost_writes { SEQ_LEAP } else { 0 })
+    }
+
     /// Set if it was a follower at an epoch, or has become one since.
     #[inline]
     pub fn following_at(&self, epoch: Epoch) -> Option<&Following> {

@@ -25,6 +25,8 @@ pub struct Failure {
     in_search_phase: bool,
     /// Set if a lenient query may pass over it.
     pub excuse: Option<Excuse>,
+    /// Whether a stale read has met it, so that it may no longer be true.
+    pub is_stale: bool,
     /// Set if it came from below this crate.
     kind: Option<ErrorKind>,
 }
@@ -50,7 +52,17 @@ impl Failure {
         if let Some(cut) = (MAX_REASON_BYTES..reason.len()).find(|&at| reason.is_char_boundary(at)) {
             reason.replace_range(cut.., "...");
         }
-        Failure { status, name, reason, index: None, has_uuid: true, in_search_phase: false, excuse: None, kind: None }
+        Failure {
+            status,
+            name,
+            reason,
+            index: None,
+            has_uuid: true,
+            in_search_phase: false,
+            excuse: None,
+            is_stale: false,
+            kind: None,
+        }
     }
 
     /// A failure with the status 400.

@@ -7,9 +7,7 @@
 use crate::vectors::{self, Vectors};
 use bytes::Bytes;
 use epochal_compat::Since;
-use epochal_model::{
-    Change, ColumnId, Document, Epoch, EpochHead, Fill, LogTime, Schema, Seq, SourceFilter, Written, read_duration,
-};
+use epochal_model::{Change, ColumnId, Document, Epoch, EpochHead, Fill, LogTime, Schema, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_routes::messages::{OldDocuments, Page, Wanted};
 use epochal_source::Projection;
@@ -132,9 +130,7 @@ impl Stamp {
 }
 
 fn tombstone_ttl(schema: &Schema) -> Duration {
-    let setting = schema.settings.get(Schema::GC_DELETES);
-    let wanted = setting.and_then(|text| read_duration(&text.trim().to_ascii_lowercase()));
-    wanted.unwrap_or_default().saturating_add(TOMBSTONE_SLACK).clamp(TOMBSTONE_TTL, MAX_TOMBSTONE_TTL)
+    schema.life_of_deletes().saturating_add(TOMBSTONE_SLACK).clamp(TOMBSTONE_TTL, MAX_TOMBSTONE_TTL)
 }
 
 /// Adds the row for a version.

@@ -1,12 +1,12 @@
 //! Has a follower's clients read its [sync points](SyncPoint), and gives its source what a follower needs to know.
 
 use crate::watermark::View;
-use crate::{Gateway, Pin, Reader, deadline, no_majority};
+use crate::{Gateway, Pin, Read, ReadOptions, Reader, deadline, no_majority};
 use epochal_coordinator::{
     Blueprint, GlobalState, IndexBlueprint, Intent, KeyPage, Replication, ReplicationChange, Revision, SyncPoint,
     no_sync_point,
 };
-use epochal_model::{Alias, Epoch, Error, ErrorKind, IdempotencyKey, Index, Sharding};
+use epochal_model::{Alias, Epoch, Error, ErrorKind, IdempotencyKey, Index, IndexTemplate, Sharding};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -43,6 +43,43 @@ impl Gateway {
             Ok(replication)
         };
         timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+
+    /// Refuses a client's change on a follower or a fenced source. It comes before any name is looked up, since the other cluster
+    /// may have what this one lacks. A fenced source lets a retry pass, whose result only it can give.
+    pub async fn check_takes_changes(&self, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
+        let by = deadline(timeout);
+        let replication = self.replication(timeout).await?;
+        let Err(refusal) = replication.check_takes_writes() else { return Ok(()) };
+        let Some(key) = key.filter(|_| replication.follower().is_none()) else { return Err(refusal) };
+        match self.is_decided(key, by.saturating_duration_since(Instant::now())).await {
+            Ok(false) => Err(refusal),
+            // Each endpoint has its own way to bind a key to its request.
+            Ok(true) | Err(Error { kind: ErrorKind::KeyReused, .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The index templates for a client, as any other read gives what it has found.
+    pub async fn read_templates(&self, options: ReadOptions) -> Result<Read<Vec<Arc<IndexTemplate>>>, Error> {
+        let by = deadline(options.timeout);
+        let look =
+            |reader: Reader| async move { Ok((reader.templates().to_vec(), reader.later_change_of_templates())) };
+        loop {
+            let read = self
+                .read(ReadOptions { timeout: by.saturating_duration_since(Instant::now()), ..options }, look)
+                .await?;
+            if let Some(later) = read.value.1 {
+                let unconfirmed =
+                    |_| ErrorKind::Unavailable.because("a change of the templates has yet to be confirmed");
+                timeout_at(by, self.0.watermarks.confirm(later)).await.map_err(unconfirmed)?;
+                // A stale answer names its epoch.
+                if read.stale {
+                    continue;
+                }
+            }
+            return Ok(read.map(|(templates, _)| templates));
+        }
     }
 
     /// By the last catalog that it has seen.
@@ -123,6 +160,11 @@ impl Reader {
     /// It may have changed after this reader's epoch.
     pub fn replication(&self) -> &Replication {
         &self.catalog.replication.0
+    }
+
+    /// The epoch of its [templates](Reader::templates), if that is after its own.
+    pub fn later_change_of_templates(&self) -> Option<Epoch> {
+        Some(self.catalog.templates_changed.0).filter(|&changed| changed > self.epoch)
     }
 
     /// See [`Catalog::check_may_follow`](epochal_coordinator::Catalog::check_may_follow).

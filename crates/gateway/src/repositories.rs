@@ -37,6 +37,12 @@ impl Gateway {
         self.0.coordinator.roster().cluster_version
     }
 
+    /// By their seats, as the last roster that it has seen has them.
+    pub fn known_addresses_of_members(&self) -> Vec<String> {
+        let roster = self.0.coordinator.roster();
+        roster.seats.values().map(|&node| roster.member(node).address.clone()).collect()
+    }
+
     /// Keeps a repository's definition, or without one forgets it.
     pub async fn set_repository(
         &self,

@@ -106,7 +106,12 @@ impl<J: Job> Run<J> {
 
     async fn begin_job(&mut self) -> Result<Next<J::Cursor>> {
         self.step.close_own_pin().await;
-        let stage = match self.job.begin(&mut self.step).await {
+        let begun = self.job.begin(&mut self.step).await;
+        if J::CHANGES_INDEXES && begun.as_ref().is_err_and(Failure::is_final) {
+            // Its look at the indexes may have been the first to show a fence, beyond which they have changed.
+            self.step.gateway().known_replication().check_takes_writes()?;
+        }
+        let stage = match begun {
             Err(failure) if self.step.key.is_some() && failure.is_final() => {
                 self.new = None;
                 Stage::ended(self.step.truthful(failure).into())

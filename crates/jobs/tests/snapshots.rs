@@ -7,6 +7,7 @@ mod followers;
 mod global_state;
 mod history;
 mod pins;
+mod promotions;
 mod retention;
 mod stops;
 mod stores;

@@ -265,6 +265,16 @@ pub struct Schema {
 impl Schema {
     /// The setting for how long the version of a deleted document is remembered.
     pub const GC_DELETES: &str = "gc_deletes";
+    /// For so long, a deleted document's version is promised to carry on, whatever that setting is.
+    pub const LEAST_LIFE_OF_DELETES: std::time::Duration = std::time::Duration::from_secs(10 * 60);
+
+    /// For how long it is promised to in this index.
+    pub fn life_of_deletes(&self) -> std::time::Duration {
+        let setting = self.settings.get(Schema::GC_DELETES);
+        let wanted = setting.and_then(|text| crate::read_duration(&text.trim().to_ascii_lowercase()));
+        wanted.unwrap_or_default().max(Schema::LEAST_LIFE_OF_DELETES)
+    }
+
     /// Finds a field by its dotted name.
     pub fn find(&self, name: &str) -> Option<(FieldId, &Field)> {
         self.iter().find(|(_, field)| field.name == name)

@@ -11,7 +11,10 @@ pub(crate) async fn describe(mut request: Request<'_>, name: &str) -> Result<Rep
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let describe = |reader: Reader| async move {
-        let index = reader.index(name)?;
+        let index = match reader.index(name) {
+            Ok(index) => index,
+            Err(missing) => return Ok(Err(missing.into())),
+        };
         let fields = reader.codebooks(&index).await?.into_iter().map(|(field, state)| {
             let CodebookState { vectors, cells, longest_cell, backlog } = state;
             let state = json!({"vectors": vectors, "cells": cells, "longest_cell": longest_cell, "backlog": backlog});

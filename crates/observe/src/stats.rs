@@ -2,7 +2,7 @@
 //! count Lucene's or Java's doings is left out, or is 0 where a client requires it.
 use super::Census;
 use super::cluster::{API_VERSION, CLUSTER_NAME, Health};
-use epochal_api::reply::Reply;
+use epochal_api::reply::{Reply, transposed};
 use epochal_api::request::Request;
 use epochal_api::shared::indexes;
 use epochal_dsl::failure::{Failure, Result};
@@ -70,7 +70,7 @@ async fn measure(
     expression: Option<&str>,
     census: &Census,
 ) -> Result<Read<Vec<(std::sync::Arc<Index>, u64, Size)>>> {
-    let read = indexes::read(request, expression, |_, index| index.clone()).await?.transpose()?;
+    let read = transposed(indexes::read(request, expression, |_, index| index.clone()).await?)?;
     let indexes = &read.value;
     request.account.charge(indexes.len() * ENTRY_BYTES)?;
     let ids = Vec::from_iter(indexes.iter().map(|index| index.id));
@@ -88,7 +88,7 @@ async fn measure(
             (counts.get(&index.id).copied().flatten().ok_or_else(uncounted)?, sizes.get(&index.id).copied());
         Ok((index, count, size.unwrap_or_default()))
     };
-    read.map(|indexes| indexes.into_iter().map(measured).collect::<Result<_>>()).transpose()
+    transposed(read.map(|indexes| indexes.into_iter().map(measured).collect::<Result<_>>()))
 }
 
 fn sum(all: &[(std::sync::Arc<Index>, u64, Size)]) -> (u64, Size) {

@@ -6,26 +6,28 @@
 
 use crate::coverage::Coverage;
 use crate::endpoints::{call, running_tasks, segment};
-use crate::follow::source::until_succeeded;
+use crate::follow::fence::{self, Claim};
+use crate::follow::home::{Finding, Home};
 use crate::format::*;
 use crate::inventory::until_hollow;
 use crate::repository::{Repository, names_in};
 use crate::segments::{self, End, Last, Occasion, Outcome};
-use crate::store::Store;
+use crate::store::{Store, fault};
 use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{Followed, JobEffect, JobInfo, ReplicationEffect, Work};
+use epochal_gateway::{Followed, JobEffect, JobInfo, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::Epoch;
 use epochal_platform::Task;
 use futures::channel::oneshot;
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const BETWEEN_SEGMENTS: Duration = Duration::from_secs(1);
 /// After a snapshot that has failed, the next begins no sooner.
@@ -36,6 +38,8 @@ const BETWEEN_RELEASES: Duration = Duration::from_secs(10);
 const BETWEEN_CHECKS: Duration = Duration::from_secs(5);
 /// When a store is back for all, the gateway that has been waiting for it has so long to go on.
 const HEAD_START: Duration = Duration::from_secs(5);
+/// A turn waits no longer to learn whether a follower has claimed the cluster's place.
+const TIME_FOR_A_LOOK: Duration = Duration::from_secs(5);
 
 pub struct Continuous {
     snapshots: Snapshots,
@@ -88,6 +92,11 @@ pub struct Progress {
     /// Where the stream ended when the awaited snapshot was started. See [`Beacon`].
     #[serde(default)]
     beacon_after: Option<Epoch>,
+    #[serde(default)]
+    home: Home,
+    /// Why its last look for a follower's claim has failed.
+    #[serde(default)]
+    fence_error: Option<String>,
 }
 
 impl Job for Continuous {
@@ -154,6 +163,18 @@ impl Job for Continuous {
             progress.begin_stream(step, step.effect()?)?;
             return Ok(None);
         };
+        let mut home = progress.home.clone();
+        match home.update(step.gateway(), &repository.home) {
+            Finding::MayBeACopy => {
+                let epoch = step.gateway().present(step.time_left()).await?.epoch;
+                progress.home = home;
+                progress.leave_to_twin(step, &repository.name, "finds its members at new addresses", epoch)?;
+                return Ok(None);
+            }
+            Finding::IsVouchedFor => (progress.awaited, progress.next_snapshot) = (None, 0),
+            Finding::Nothing => {}
+        }
+        progress.home = home;
         let store = match self.store.take() {
             Some(store) => store,
             None => repository.open(&self.snapshots.settings, step.gateway()).await?,
@@ -164,16 +185,19 @@ impl Job for Continuous {
         let occasion =
             Occasion { is_for_a_beacon: progress.beacon_after == Some(epoch), renews: self.renewed_for != snapshots };
         let save = segments::save(step, (&store, &stream), end, self.reader, occasion);
-        let saved = tokio::select! {
-            biased;
-            () = until_succeeded(step, &store) => None,
-            saved = save => Some(saved?),
-        };
-        let Some(saved) = saved else {
-            tracing::warn!("a follower of [{}] takes this cluster's place, so it takes no more writes", store.name);
-            step.ask_for(JobEffect::Replicate(ReplicationEffect::Fence));
-            (self.store, self.next_turn) = (Some(store), Instant::now());
-            return Ok(None);
+        let (claim, saved) = join(timeout(TIME_FOR_A_LOOK, Claim::find(step.gateway(), &store)), save).await;
+        let claim = claim.unwrap_or_else(|_| Err(fault(&store.name, "gives no answer in time")));
+        let stream_saved = matches!(saved, Ok(Outcome::EndsAt(_))).then_some(&*stream);
+        let fence = progress.note_look(claim).filter(|claim| claim.holds(stream_saved));
+        if let Some(claim) = &fence {
+            fence::announce(&store.name);
+            step.ask_for(JobEffect::Replicate(claim.effect(step.gateway())));
+            self.next_turn = Instant::now();
+        }
+        let saved = match saved {
+            // A step that fails has no effect.
+            Err(_) if fence.is_some() => return Ok(None),
+            saved => saved?,
         };
         match saved {
             Outcome::EndsAt(End { epoch, time, definitions, last }) => {
@@ -182,13 +206,21 @@ impl Job for Continuous {
                 let covered_until = if progress.base.is_some() { last.looked } else { progress.covered_until };
                 *progress = Progress { epoch, time, definitions, last, covered_until, ..progress.clone() };
             }
-            Outcome::Broken(reason, epoch) => {
-                alarm::raise(format_args!("the continuous backup [{}] {reason}", store.name));
-                progress.begin_stream(step, epoch)?;
-                progress.snapshot_error = Some(format!("it {reason}, and needs a new snapshot"));
+            Outcome::Broken(reason, epoch) => progress.break_stream(step, &store.name, &reason, epoch)?,
+            Outcome::Shared(epoch) => {
+                progress.leave_to_twin(
+                    step,
+                    &store.name,
+                    "finds in its log the changes of a copy of this cluster",
+                    epoch,
+                )?;
             }
         }
         progress.error = None;
+        if fence.is_some() {
+            self.store = Some(store);
+            return Ok(None);
+        }
         if Instant::now() >= self.next_release {
             step.ask_for(JobEffect::Release(progress.epoch));
             self.next_release = Instant::now() + BETWEEN_RELEASES;
@@ -215,7 +247,7 @@ impl Job for Continuous {
     }
 
     fn progress(&self, progress: &Progress) -> Json {
-        let error = progress.error.as_ref().or(progress.snapshot_error.as_ref());
+        let error = [&progress.error, &progress.snapshot_error, &progress.fence_error].into_iter().flatten().next();
         json!({
             "saved_epoch": progress.epoch,
             "saved_time_in_millis": progress.time,
@@ -255,8 +287,35 @@ pub fn lag(task: &JobInfo, now: Time) -> Duration {
 impl Progress {
     fn begin_stream(&mut self, step: &Step, epoch: Epoch) -> Result<()> {
         let stream = Some(stream_name(step.gateway().cluster().ok_or_else(Failure::panic)?, epoch));
-        *self = Progress { stream, epoch, time: self.time, covered_until: self.covered_until, ..Progress::default() };
+        let Progress { time, covered_until, home, .. } = std::mem::take(self);
+        *self = Progress { stream, epoch, time, covered_until, home, ..Progress::default() };
         Ok(())
+    }
+
+    fn break_stream(&mut self, step: &Step, repository: &str, reason: &str, epoch: Epoch) -> Result<()> {
+        alarm::raise(format_args!("the continuous backup [{repository}] {reason}"));
+        self.begin_stream(step, epoch)?;
+        self.snapshot_error = Some(format!("it {reason}, and needs a new snapshot"));
+        Ok(())
+    }
+
+    /// Leaves its stream and its followers to a cluster that may be its original.
+    fn leave_to_twin(&mut self, step: &Step, repository: &str, reason: &str, epoch: Epoch) -> Result<()> {
+        self.break_stream(step, repository, reason, epoch)?;
+        self.home.doubt();
+        if self.home.is_in_doubt() {
+            tracing::warn!(
+                "this cluster may be a copy, so no follower of [{repository}] takes its writes. If it is the original, register \
+                 that repository again"
+            );
+        }
+        Ok(())
+    }
+
+    fn note_look(&mut self, claim: Result<Option<Claim>>) -> Option<Claim> {
+        let unknown = |it: &Failure| format!("it cannot tell whether a follower has taken its place: {}", it.reason);
+        self.fence_error = claim.as_ref().err().map(unknown);
+        claim.ok().flatten()
     }
 
     /// Tells followers of a snapshot. It gives false if a run that was held up has saved its segment without the keys.
@@ -265,7 +324,8 @@ impl Progress {
         store: &Store,
         Head { name, uuid, cluster, epoch, has_originals, has_deletes, .. }: &Head,
     ) -> Result<bool> {
-        let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| *has_originals) else {
+        let is_for_followers = *has_originals && !self.home.is_in_doubt();
+        let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| is_for_followers) else {
             return Ok(true);
         };
         let beacon = Beacon {

@@ -160,11 +160,23 @@ impl Job for Create {
             |task: &_| self.settings.first_epoch.get().is_some_and(|&it| continuous::has_saved_beyond(task, it));
         tasks.retain(|_, task| self.is_automatic || has_saved(task));
         let streams = continuous::running_streams(&tasks);
-        let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
-        step.note_pin(pin);
-        let (present, this, copies) = (gateway.present(step.time_left()).await?, &*self, gateway.copies());
-        let survey = |reader: Reader| async move { own_fault(this.survey(&reader, copies).await) };
-        let (definitions, indexes, partitions) = step.request().read(at(pin, step.time_left()), survey).await?.value?;
+        let (this, copies) = (&*self, gateway.copies());
+        let survey = |reader: Reader| async move {
+            // Templates have no history, and a follower's next sync point may be hours after this one.
+            if reader.replication().following_at(reader.epoch()).and(reader.later_change_of_templates()).is_some() {
+                return Ok(Ok(None));
+            }
+            own_fault(this.survey(&reader, copies).await.map(Some))
+        };
+        let (pin, present, (definitions, indexes, partitions)) = loop {
+            let pin = gateway.pin_everything(KEEP_ALIVE, step.time_left()).await?;
+            step.note_pin(pin);
+            let present = gateway.present(step.time_left()).await?;
+            match step.request().read(at(pin, step.time_left()), survey).await?.value? {
+                Some(found) => break (pin, present, found),
+                None => gateway.unpin_everything(pin, step.time_left()).await?,
+            }
+        };
 
         let uuid = format!("{:016x}{:016x}", gateway.host().random(), gateway.host().random());
         let version = gateway.known_cluster_version();

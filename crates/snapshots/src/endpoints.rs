@@ -133,6 +133,7 @@ impl Snapshots {
         let running = old.map(|it| it.run).filter(|&run| tasks.contains_key(&continuous::description(name, run)));
         if repository.is_continuous {
             repository.run = running.unwrap_or(gateway.host().random() >> 1 | 1);
+            repository.home = crate::follow::home::Home::new(gateway);
         }
         let definition = serde_json::to_string(&repository).expect("it serializes").into();
         gateway.set_repository(name.into(), Some(definition), key, deadline.left()).await?;

@@ -262,6 +262,12 @@ pub struct ForFollowers {
     pub seqs: BTreeMap<IndexId, Seq>,
     /// Whether its cluster was fenced by then, so that no later segment has a change.
     pub is_last: bool,
+    /// Whom it was fenced for. See [`Replication::successor`](epochal_gateway::Replication::successor).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<u64>,
+    /// See [`Replication::least_seq`](epochal_gateway::Replication::least_seq).
+    #[serde(default)]
+    pub least_seq: Seq,
 }
 
 impl ForFollowers {
@@ -289,10 +295,13 @@ impl Beacon {
     }
 }
 
-/// The follower that takes a source's place. Only the first can write this.
+/// A follower's claim to its source's place. Only the first can write this, unless another is forced to.
 #[derive(Serialize, Deserialize)]
 pub struct Successor {
     pub cluster: u64,
+    /// Set if the promotion is planned. The source then stops only if it can save its last writes to this stream.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
 }
 
 impl Segment {

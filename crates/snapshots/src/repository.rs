@@ -1,6 +1,7 @@
 //! A repository's definition, as the catalog keeps it.
 
 use crate::Settings;
+use crate::follow::home::Home;
 use crate::format::FOLDERS;
 use crate::settings::{BRIEF_RETRIES, LONG_RETRIES};
 use crate::store::{MARK, Store, fault};
@@ -37,6 +38,9 @@ pub struct Repository {
     /// That of the store which was there when it was registered. Definitions of earlier releases may lack it.
     #[serde(default)]
     pub identity: Option<u64>,
+    /// Where its cluster was then, if it is continuous.
+    #[serde(default)]
+    pub home: Home,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -79,6 +83,7 @@ impl Repository {
             run: 0,
             shown,
             identity: None,
+            home: Home::default(),
         };
         // Everything is compressed, and no object is large.
         settings.ignore(&["compress", "chunk_size"]);

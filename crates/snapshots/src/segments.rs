@@ -58,6 +58,8 @@ pub enum Outcome {
     EndsAt(End),
     /// It cannot go on, for this reason. The next one follows this epoch.
     Broken(String, Epoch),
+    /// Nor can it if a copy of the cluster writes it too.
+    Shared(Epoch),
 }
 
 /// The cluster at a fresh epoch.
@@ -106,7 +108,7 @@ impl Survey {
         let known = indexes.iter().chain(replacements.iter().flat_map(|it| it.deleted.values()));
         let standing = (reader.cluster_version() >= ClusterVersion::V10).then(|| Standing {
             blueprint: reader.blueprint(revisions.unwrap_or_default()),
-            fenced: reader.replication().fenced,
+            replication: reader.replication().clone(),
         });
         Ok(Survey {
             standing,
@@ -293,7 +295,7 @@ pub async fn save(
     let Some(found) = found else { return Ok(Outcome::Broken(LOST_END.into(), survey.epoch)) };
     Ok(match survey.is_lost || is_own(step, &survey, &found).await? {
         true => Outcome::EndsAt(end.of_another_run(&found)),
-        false => Outcome::Broken("finds in its log the changes of a copy of this cluster".into(), survey.epoch),
+        false => Outcome::Shared(survey.epoch),
     })
 }
 

@@ -193,14 +193,25 @@ impl Store {
 
     /// The same, in any order.
     pub async fn list_into<T: Default + Extend<File> + Send + 'static>(&self, folder: &str) -> Result<T> {
+        self.list_after(folder, None).await
+    }
+
+    /// The same, of those whose paths sort after one that is given.
+    pub async fn list_after<T>(&self, folder: &str, after: Option<String>) -> Result<T>
+    where
+        T: Default + Extend<File> + Send + 'static,
+    {
         let mut all = T::default();
         if let Some(root) = self.folder.clone() {
             let name = folder.to_owned();
-            let listing = async { Ok(self.host.blocking(move || list_folder(&root, &name)).await) };
+            let listing = async { Ok(self.host.blocking(move || list_folder(&root, &name, after)).await) };
             all =
                 self.call("listing", folder, listing).await?.map_err(|error| self.failed("listing", folder, &error))?;
         } else {
-            let mut listing = self.files.list(Some(&self.path(folder)?));
+            let mut listing = match after {
+                Some(after) => self.files.list_with_offset(Some(&self.path(folder)?), &self.path(&after)?),
+                None => self.files.list(Some(&self.path(folder)?)),
+            };
             while let Some(it) = self.call("listing", folder, listing.try_next()).await? {
                 let file =
                     File { path: it.location.into(), bytes: it.size, written: it.last_modified.timestamp_millis() };
@@ -318,8 +329,18 @@ impl Store {
     }
 
     pub async fn streams(&self) -> Result<Streams> {
-        let mut streams = Streams::new();
-        for file in self.list("log").await? {
+        self.streams_after(None).await
+    }
+
+    /// The segments of a stream from one on, and those of the streams whose names sort after its.
+    pub async fn streams_from(&self, stream: &str, after: Epoch) -> Result<Streams> {
+        self.streams_after(Some(segment_path(stream, Epoch(after.0.saturating_sub(1))))).await
+    }
+
+    async fn streams_after(&self, path: Option<String>) -> Result<Streams> {
+        let (mut streams, mut files) = (Streams::new(), self.list_after::<Vec<File>>("log", path).await?);
+        files.sort_by(|a, b| a.path.cmp(&b.path));
+        for file in files {
             if let ["log", stream, after] = Vec::from_iter(file.path.split('/'))[..] {
                 streams.entry(stream.to_owned()).or_default().extend(after.parse().ok().map(Epoch));
             }
@@ -349,7 +370,11 @@ fn seal(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// `object_store` would leave out whatever it cannot look at.
-fn list_folder<T: Default + Extend<File>>(root: &std::path::Path, folder: &str) -> io::Result<T> {
+fn list_folder<T: Default + Extend<File>>(
+    root: &std::path::Path,
+    folder: &str,
+    after: Option<String>,
+) -> io::Result<T> {
     let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
         let entry = entry?;
         let metadata = entry.metadata()?;
@@ -358,7 +383,12 @@ fn list_folder<T: Default + Extend<File>>(root: &std::path::Path, folder: &str) 
         io::Result::Ok(path.map(|path| File { path: path.into(), bytes: metadata.len(), written }))
     };
     let is_deleted = |file: &io::Result<_>| file.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-    let files = walkdir::WalkDir::new(root.join(folder)).follow_links(true).into_iter().map(describe);
+    let after = after.map(|after| root.join(after));
+    let is_wanted = |entry: &walkdir::DirEntry| {
+        after.as_ref().is_none_or(|after| entry.file_type().is_dir() || entry.path().as_os_str() > after.as_os_str())
+    };
+    let files = walkdir::WalkDir::new(root.join(folder)).follow_links(true).into_iter();
+    let files = files.filter_entry(is_wanted).map(describe);
     // The library writes each file under such a name first, and can neither read nor delete one that a crash has left.
     let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let mut all = T::default();
@@ -379,6 +409,6 @@ fn an_upload_that_was_cut_short_is_not_listed() {
     for path in ["changes/whole", "changes/half#1"] {
         std::fs::write(root.path().join(path), "?").unwrap();
     }
-    let listed: Vec<File> = list_folder(root.path(), "changes").unwrap();
+    let listed: Vec<File> = list_folder(root.path(), "changes", None).unwrap();
     assert_eq!(Vec::from_iter(listed.into_iter().map(|file| file.path)), ["changes/whole"]);
 }

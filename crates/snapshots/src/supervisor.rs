@@ -1,14 +1,17 @@
 //! Compares the repositories' definitions with the jobs, on every gateway. It starts the continuous backup of one that has
-//! none, and measures their lag, so that no way of stopping is silent.
+//! none, and measures their lag, so that no way of stopping is silent. While one is behind, it watches for a follower's claim.
 
 use crate::continuous::{self, Continuous};
 use crate::endpoints::{running_tasks, segment};
+use crate::follow::fence;
 use crate::repository::Repository;
 use crate::{Snapshots, alarm};
 use epochal_api::request::{Deadline, Request};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
 use epochal_model::{Application, WallTime};
+use epochal_platform::Task;
 use hyper::header::{HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
 use std::collections::BTreeMap;
@@ -33,12 +36,12 @@ impl Snapshots {
                 Err(_) => tokio::time::sleep(BETWEEN_LOOKS / 10).await,
             }
         }
-        let mut missing = BTreeMap::new();
+        let (mut missing, mut watches) = Default::default();
         loop {
             tokio::time::sleep(BETWEEN_LOOKS).await;
             if !self.gateway.has_repositories() {
-                *self.last_lag.lock() = None;
-            } else if let Err(failure) = self.look_after_backups(&mut missing).await {
+                (*self.last_lag.lock(), watches) = Default::default();
+            } else if let Err(failure) = self.look_after_backups(&mut missing, &mut watches).await {
                 tracing::debug!("the continuous backups cannot be looked after: {}", failure.reason);
             }
         }
@@ -49,8 +52,12 @@ impl Snapshots {
         self.last_lag.lock().map_or(Duration::ZERO, |(lag, seen)| lag + seen.elapsed())
     }
 
-    /// `missing` has the runs that had no job at the last look.
-    async fn look_after_backups(&self, missing: &mut BTreeMap<u64, Missing>) -> Result<()> {
+    /// `missing` has the runs that had no job at the last look, and `watches` those that were behind.
+    async fn look_after_backups(
+        &self,
+        missing: &mut BTreeMap<u64, Missing>,
+        watches: &mut BTreeMap<u64, Task>,
+    ) -> Result<()> {
         let mut wanted = Repository::all(&self.gateway, BETWEEN_LOOKS).await?;
         wanted.retain(|it| it.is_continuous);
         let tasks = running_tasks(&self.gateway, BETWEEN_LOOKS).await?;
@@ -64,6 +71,15 @@ impl Snapshots {
                     missing.entry(*run).or_insert(were_missing.get(run).cloned().unwrap_or_else(first)).since.elapsed()
                 }
             });
+        }
+        let mut former = std::mem::take(watches);
+        for (repository, &lag) in wanted.iter().zip(&lags) {
+            let task = tasks.get(&continuous::description(&repository.name, repository.run));
+            let is_behind = lag > BETWEEN_LOOKS || task.is_some_and(|it| !continuous::status(it, "error").is_null());
+            if is_behind && self.gateway.known_cluster_version() >= ClusterVersion::V11 {
+                let start = || self.gateway.host().spawn(fence::watch(self.clone(), repository.clone()));
+                watches.insert(repository.run, former.remove(&repository.run).unwrap_or_else(start));
+            }
         }
         *self.last_lag.lock() = lags.into_iter().max().map(|lag| (lag, Instant::now()));
         // The first time, the request that has defined it may be about to start it.

@@ -20,6 +20,7 @@
 //! | `staleness` | A gateway that is cut off gives no answer that is too old. |
 //! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
 //! | `collection` | A replica answers exactly or not at all, and keeps what is recent or pinned. |
+//! | `promotion` | A source has one successor, which has all that was saved, and is fenced whenever it can read. |
 //!
 //! Each model has an enum of the *safeguards* that its promise rests on, and each of those names the code that it
 //! stands for. One test shows that the promise holds with all of them, and one for each shows it broken without.
@@ -39,6 +40,7 @@ mod instalments;
 mod keys;
 mod log;
 mod moving;
+mod promotion;
 mod regrouping;
 mod rejoining;
 mod repartitioning;

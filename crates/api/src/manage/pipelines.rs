@@ -28,19 +28,19 @@ pub async fn put(mut request: Request<'_>, name: &str) -> Result<Reply> {
 pub async fn get(mut request: Request<'_>, names: Option<&str>) -> Result<Reply> {
     const MAX_LIST_BYTES: usize = 1024;
     request.params.ignore(TIMEOUTS);
-    request.finish_without_body()?;
     if names.is_some_and(|names| names.len() > MAX_LIST_BYTES) {
         return Err(Failure::illegal(format!("a list of pipelines is limited to {MAX_LIST_BYTES} bytes")));
     }
     let patterns = Vec::from_iter(names.unwrap_or("*").split(',').map(Pattern::new));
     let mut found = serde_json::Map::new();
-    for (id, definition) in request.gateway.stored_scripts(request.deadline.left()).await?.iter() {
+    let read = super::scripts::read(&mut request).await?;
+    for (id, definition) in &read.value {
         if let Some(name) = pipeline::name_in(id).filter(|name| patterns.iter().any(|it| it.fits(name))) {
             found.insert(name.into(), json::parse(definition.as_bytes(), request.meter())?);
         }
     }
     let status = if found.is_empty() && names.is_some() { 404 } else { 200 };
-    Ok(Reply::new(status, serde_json::Value::from(found).to_string().into_bytes()))
+    Ok(Reply::new(status, serde_json::Value::from(found).to_string().into_bytes()).no_newer_than(&read))
 }
 
 pub async fn delete(request: Request<'_>, name: &str) -> Result<Reply> {

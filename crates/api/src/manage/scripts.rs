@@ -44,13 +44,21 @@ pub(super) async fn store(request: &Request<'_>, id: &str, source: String, must_
 
 pub async fn get(mut request: Request<'_>, id: &str) -> Result<Reply> {
     request.params.ignore(TIMEOUTS);
-    request.finish_without_body()?;
-    Ok(match request.gateway.stored_scripts(request.deadline.left()).await?.get(id) {
+    let read = read(&mut request).await?;
+    let answer = match read.value.get(id) {
         Some(source) if pipeline::name_in(id).is_none() => {
             reply(200, json!({"_id": id, "found": true, "script": definition(id, source)}))
         }
         _ => reply(404, json!({"_id": id, "found": false})),
-    })
+    };
+    Ok(answer.no_newer_than(&read))
+}
+
+/// The stored scripts and pipelines, for a request that has no further parameters but those of a read.
+pub(super) async fn read(request: &mut Request<'_>) -> Result<epochal_gateway::Read<StoredScripts>> {
+    let options = request.read_options(None)?;
+    request.finish_without_body()?;
+    Ok(request.read(options, |reader| async move { Ok(reader.stored_scripts().clone()) }).await?)
 }
 
 pub async fn delete(request: Request<'_>, id: &str) -> Result<Reply> {

@@ -73,7 +73,9 @@ pub async fn read(request: &mut Request<'_>, kind: TemplateKind, name: &str) -> 
         };
         if let Some(saved) = saved {
             draft.rules = Some(if saved == "7" { AnalysisRules::V7 } else { rules });
-        } else if let Some(present) = fitting(request, kind, name).await?.pop() {
+        } else if let Some(present) =
+            fitting(request, kind, name, request.gateway.templates(request.deadline.left()).await?)?.pop()
+        {
             keep_what_was_not_saved(&mut draft, &draft_of(request, &present)?);
             ignores_routing &= !present.schema.options.0.requires_routing.0;
         }
@@ -190,11 +192,13 @@ fn draft_from(template: &IndexTemplate, mut shown: Json) -> Result<Draft> {
 pub async fn get(mut request: Request<'_>, kind: TemplateKind, names: Option<&str>) -> Result<Reply> {
     request.params.allow("flat_settings", &["false"])?;
     request.params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
+    let options = request.read_options(None)?;
     request.finish_without_body()?;
-    let names = names.unwrap_or("*");
-    let templates = fitting(&request, kind, names).await?;
+    let (names, mut read) = (names.unwrap_or("*"), request.gateway.read_templates(options).await?);
+    let templates = fitting(&request, kind, names, std::mem::take(&mut read.value))?;
     let bytes: usize = templates.iter().map(|template| template.definition.len()).sum();
-    request.meter().in_turn(WORK_FOR_A_BYTE * bytes, || show(&request, kind, names, &templates))?
+    let shown = request.meter().in_turn(WORK_FOR_A_BYTE * bytes, || show(&request, kind, names, &templates))?;
+    Ok(shown.unwrap_or_else(Reply::from).no_newer_than(&read))
 }
 
 fn show(request: &Request<'_>, kind: TemplateKind, names: &str, templates: &[Arc<IndexTemplate>]) -> Result<Reply> {
@@ -221,7 +225,8 @@ pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
     names::refuse_exclusions(names::patterns(names))?;
-    let found = Vec::from_iter(fitting(&request, kind, names).await?.iter().map(|template| template.name.clone()));
+    let all = request.gateway.templates(request.deadline.left()).await?;
+    let found = Vec::from_iter(fitting(&request, kind, names, all)?.iter().map(|template| template.name.clone()));
     let (key, time) = (request.key_of_whole()?, request.deadline.left());
     let outcome = if found.is_empty() && names != "*" {
         let missing = ErrorKind::IndexNotFound.because(format!("index_template [{names}] missing"));
@@ -236,8 +241,12 @@ pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 
-async fn fitting(request: &Request<'_>, kind: TemplateKind, names: &str) -> Result<Vec<Arc<IndexTemplate>>> {
-    let mut templates = request.gateway.templates(request.deadline.left()).await?;
+fn fitting(
+    request: &Request<'_>,
+    kind: TemplateKind,
+    names: &str,
+    mut templates: Vec<Arc<IndexTemplate>>,
+) -> Result<Vec<Arc<IndexTemplate>>> {
     let work = work_of_matching(names, templates.iter().map(|template| template.name.as_str()));
     request.meter().in_turn(work, || {
         let patterns = Vec::from_iter(names::patterns(names).map(Pattern::new));

@@ -149,7 +149,9 @@ impl Scroll {
             // A pin's epoch is at least that of any read before it.
             let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
             let choose = |reader| async move { own_fault(what_to_pin(&reader, body)) };
-            let Some(ToPin { name, others, unmarked }) = request.read(options, choose).await?.value? else {
+            let Some(ToPin { name, others, unmarked }) =
+                crate::reply::transposed(request.read(options, choose).await?)?.value
+            else {
                 return Ok(None);
             };
             Box::pin(request.gateway.mark_as_sliced(unmarked, request.deadline.left())).await?;

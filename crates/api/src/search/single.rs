@@ -75,7 +75,7 @@ pub fn count_named<'a>(request: &'a mut Request<'_>, names: &'a str) -> BoxFutur
         let mut body = SearchBody::parse_count(Object::empty("count"), Some(names))?;
         body.selection = Selection::from_params(&mut request.params)?;
         request.object("count")?.finish()?;
-        Ok(read_one(request, &body).await?.transpose()?.map(|answer| answer.hits.total().0))
+        Ok(crate::reply::transposed(read_one(request, &body).await?)?.map(|answer| answer.hits.total().0))
     })
 }
 

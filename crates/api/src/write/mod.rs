@@ -201,8 +201,16 @@ async fn with_stored_scripts<T>(request: &Request<'_>, parse: impl Fn(Meter) -> 
         parsed => return Ok((parsed?, false)),
     }
     let scripts = Box::pin(request.gateway.stored_scripts(request.deadline.left())).await?;
-    let meter = Meter { stored_scripts: Some(&scripts), ..request.meter() };
-    Ok((in_proportion_to(request.body.len(), || parse(meter))?, true))
+    let parsed =
+        in_proportion_to(request.body.len(), || parse(Meter { stored_scripts: Some(&scripts), ..request.meter() }));
+    // Another cluster may have the script. But a fenced source may have applied some instalments of a keyed bulk.
+    let replication = request.gateway.known_replication();
+    let may_be_applied =
+        replication.fenced.is_some() && parsed.is_ok() && request.headers.contains_key("idempotency-key");
+    if replication.check_takes_writes().is_err() && !may_be_applied {
+        request.check_takes_changes().await?;
+    }
+    Ok((parsed?, true))
 }
 
 /// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,

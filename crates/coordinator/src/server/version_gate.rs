@@ -1,6 +1,7 @@
 //! Keeps proposals of a later cluster version out of the log, where they would stop every member of an older build.
 
 use crate::proposal::{Intent, Proposal};
+use crate::replication::ReplicationChange;
 use epochal_compat::{ClusterVersion, Supported, version_of};
 use epochal_model::ErrorKind;
 
@@ -21,6 +22,9 @@ pub(super) fn fit(proposal: Proposal, version: ClusterVersion) -> Proposal {
 fn first_version(intent: &Intent) -> ClusterVersion {
     use Intent::*;
     match intent {
+        ChangeReplication(ReplicationChange::PromoteWithoutDeletes | ReplicationChange::Fence(_)) => {
+            ClusterVersion::V11
+        }
         ChangeReplication(_) | PinPresent(..) => ClusterVersion::V10,
         Write(_)
         | CreateIndex(..)

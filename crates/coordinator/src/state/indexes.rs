@@ -43,6 +43,9 @@ impl State {
         catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
+        if let first @ 1.. = self.first_seq() {
+            self.raise_seqs(IndexId(self.last_index), first);
+        }
         Ok(Outcome::Done)
     }
 

@@ -6,7 +6,7 @@
 use super::{Draft, State};
 use crate::catalog::{LATEST, Limits};
 use crate::job::{
-    Followed, JOB_LEASE, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
+    Followed, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobInfo, JobRequest, JobState, JobStep, NewJob, RunId,
 };
 use crate::proposal::{Bookmark, Intent, Outcome};
 use epochal_compat::Since;
@@ -152,6 +152,11 @@ impl State {
             other => return Ok(other),
         };
         let is_taken = former.as_ref().is_none_or(|former| former.step < kept.step);
+        let is_decided = matches!(effect, Some(JobEffect::Switch(_) | JobEffect::Reveal(..)))
+            || answer.as_ref().is_some_and(JobAnswer::is_final);
+        if is_taken && is_decided {
+            self.confirm_key(key);
+        }
         if let Some(new) = new {
             id = Some(self.record_job(new, key, kept.began, run));
         }
@@ -306,7 +311,7 @@ impl State {
     }
 
     fn discard_if_unused(&mut self, index: IndexId, draft: &Draft) {
-        let is_used = self.next_seqs.get(&index).is_some_and(|&next| next > 0)
+        let is_used = self.next_seqs.get(&index).is_some_and(|&next| next > self.first_seq())
             || draft.shares.iter().any(|share| share.index == index)
             || self.catalog.aliases_at(LATEST).any(|(_, aliased)| aliased == index)
             || self.mirrors().into_iter().any(|(source, mirror)| source == index || mirror == index)

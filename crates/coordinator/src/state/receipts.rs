@@ -8,15 +8,18 @@ use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
 use crate::catalog::{Limits, Pin};
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// One application has room for some 16,000 changes to the catalog, or 8,000 requests by a query, in half of this.
 const MAX_BYTES: usize = 8 << 20;
 const BYTES_FOR_EACH: usize = 256;
 const BYTES_FOR_A_BATCH: usize = 64;
+/// While a receipt is prolonged, its key is confirmed anew this often. That is well within [`KEY_SLACK`](super::KEY_SLACK).
+const BETWEEN_CONFIRMATIONS: Duration = Duration::from_secs(20);
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct KeyReceipt {
@@ -29,6 +32,16 @@ pub(super) struct KeyReceipt {
     outcome: Result<Option<Bookmark>, Error>,
     /// The hash of the body, and the epoch, of each batch since the bookmark. By their keys.
     batches: BTreeMap<u128, (u64, Epoch)>,
+    for_followers: Since<11, Option<ForFollowers>>,
+}
+
+/// Followers get no receipts, but only the keys that have been [confirmed](super::keys::Keys::confirm).
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct ForFollowers {
+    /// The hashes of the key and of its request.
+    key: (u128, u64),
+    /// The last time, if the request has had an effect or a final answer.
+    confirmed: Option<LogTime>,
 }
 
 impl KeyReceipt {
@@ -93,6 +106,7 @@ impl State {
         {
             receipt.batches.insert(key.key, (key.body, sealed));
             (receipt.changed, receipt.expires) = (sealed, now + KEY_TTL);
+            self.confirm_if_due(place, true);
             if let Some(pin) = self.pin_of(place) {
                 self.prolong_pin(pin, KEY_TTL);
             }
@@ -118,9 +132,28 @@ impl State {
         let (place, expires) = (self.place_of(key.with_body(), key), self.time() + KEY_TTL);
         if let Some(receipt) = self.receipts_mut(place.application).get_mut(&place.request) {
             receipt.expires = expires;
+            self.confirm_if_due(place, false);
         }
         if let Some(pin) = self.pin_of(place) {
             self.prolong_pin(pin, KEY_TTL);
+        }
+    }
+
+    /// Says that a request with a receipt is not to be applied again by a successor.
+    pub(super) fn confirm_key(&mut self, key: IdempotencyKey) {
+        self.confirm_if_due(self.place_of(key.with_body(), key), true);
+    }
+
+    /// For a receipt that has just been made or prolonged.
+    fn confirm_if_due(&mut self, Place { application, request }: Place, is_decided: bool) {
+        let (sealed, now) = (self.sealed, self.time());
+        let receipt = self.receipts_mut(application).get_mut(&request);
+        if let Some(ForFollowers { key, confirmed }) = receipt.and_then(|it| it.for_followers.0.as_mut())
+            && confirmed.map_or(is_decided, |last| last + BETWEEN_CONFIRMATIONS <= now)
+        {
+            *confirmed = Some(now);
+            let key = *key;
+            self.keys.confirm(key, application, sealed, now);
         }
     }
 
@@ -205,6 +238,8 @@ impl State {
         self.forget_expired_receipts();
         let place = self.place_of(key.with_body(), key);
         let owner = key.owner.0.unwrap_or_default();
+        let is_at_11 = self.roster.cluster_version >= ClusterVersion::V11;
+        let former = self.receipt_of(key).map(|receipt| receipt.for_followers.0);
         let mut check = Ok(());
         if let Intent::Bookmark(new) = &mut intent {
             let began = self.receipt_of(key).and_then(KeyReceipt::bookmark).map(|kept| kept.began);
@@ -228,7 +263,7 @@ impl State {
             None => {
                 self.check_room_for_receipt(owner, place.application)?;
                 // Writes of documents draw on the same keys.
-                match self.keys.claim(key, self.sealed, now) {
+                match self.keys.claim_as(key, is_at_11, self.sealed, now) {
                     Some(Repeat::Refused(error)) => return Err(error),
                     // Its first copy may have left no receipt.
                     Some(Repeat::Of(first, _)) => check = self.catalog.check_deletes_nothing_newer(&intent, first),
@@ -244,9 +279,18 @@ impl State {
             Ok(_) => Ok(None),
             Err(error) => Err(error.clone()),
         };
-        let receipt =
-            KeyReceipt { owner, changed: self.sealed, expires: now + KEY_TTL, outcome: kept, batches: BTreeMap::new() };
+        let is_decided = match &kept {
+            // A receipt from before cluster version 11 does not say whether its request has had an effect.
+            Ok(Some(_)) => former.is_some_and(|it| it.is_none()),
+            Ok(None) => true,
+            Err(error) => error.kind != ErrorKind::Unavailable,
+        };
+        let first = ForFollowers { key: (key.key, key.body), confirmed: None };
+        let for_followers = Since(is_at_11.then(|| former.flatten().unwrap_or(first)));
+        let (expires, batches) = (now + KEY_TTL, BTreeMap::new());
+        let receipt = KeyReceipt { owner, changed: self.sealed, expires, outcome: kept, batches, for_followers };
         self.receipts_mut(place.application).insert(place.request, receipt);
+        self.confirm_if_due(place, is_decided);
         outcome
     }
 

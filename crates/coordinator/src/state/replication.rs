@@ -8,12 +8,10 @@ use crate::catalog::{Entry, FillSpan, LATEST, Link};
 use crate::job::{JobEffect, JobId};
 use crate::proposal::{Intent, KeyUse, Outcome};
 use crate::replication::*;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, Error, ErrorKind, FillPhase, Index, IndexId, KeyLife, Seq, WallTime};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-
-/// After a forced promotion, no new version may get the `_seq_no` of a write that was lost. This is 13 days' at the highest rate.
-const SEQ_LEAP: Seq = 1 << 36;
 
 impl State {
     /// Refuses a client's change of definitions. That claims no key, so the client can send it to the other cluster.
@@ -33,9 +31,13 @@ impl State {
                 | DeleteTemplates(..)
                 | StoreScript(..)
         );
+        // Until its promotion, a follower leaves it to the source to answer for the keys that it has inherited.
+        let has_the_last_word = !self.is_at_11() || self.catalog.replication.0.follower().is_none();
         let is_retry = || match key {
             Some(KeyUse::Claim(key) | KeyUse::UnlessClaimed(key)) => match key.life.0 {
-                KeyLife::After(_) if matches!(self.keys.find(key), Some(Repeat::Refused(_))) => true,
+                KeyLife::After(_) if has_the_last_word && matches!(self.keys.find(key), Some(Repeat::Refused(_))) => {
+                    true
+                }
                 _ => self.has_receipt(key),
             },
             None => false,
@@ -87,7 +89,17 @@ impl State {
                     "its continuous backup would fence this cluster again; delete that repository, and let its task end",
                 );
             }
-            ReplicationChange::LiftFence => self.edit_replication().fenced = None,
+            ReplicationChange::LiftFence => {
+                let replication = self.edit_replication();
+                (replication.fenced, replication.successor) = Default::default();
+            }
+            ReplicationChange::PromoteWithoutDeletes => {
+                self.change_replication(ReplicationChange::Order(FollowerOrder::Promote, None))?;
+                self.edit_following()?.forgets_deletes = Since(true);
+            }
+            ReplicationChange::Fence(successor) if self.has_follower_of_all() => self.fence(successor),
+            // It may have been held up while a fence was lifted.
+            ReplicationChange::Fence(_) => return refuse("this cluster has no continuous backup"),
         }
         Ok(Outcome::Done)
     }
@@ -116,6 +128,7 @@ impl State {
                     points,
                     last_index,
                     promotion,
+                    forgets_deletes: Since(false),
                 });
             }
             ReplicationEffect::Adopt(adoption) => self.adopt(*adoption, draft)?,
@@ -130,22 +143,56 @@ impl State {
                 let following = self.edit_following()?;
                 let source_epoch = following.points.last().ok_or_else(no_sync_point)?.source_epoch;
                 following.promotion = Some(Promotion { epoch, source_epoch, is_lossless });
-                for index in Vec::from_iter(self.catalog.current().map(|index| index.id)) {
-                    let leap = if is_lossless { 0 } else { SEQ_LEAP };
-                    self.raise_seqs(index, self.next_seqs.get(&index).copied().unwrap_or(0) + leap);
-                }
+                self.leap_seqs(if is_lossless { 0 } else { SEQ_LEAP });
             }
-            ReplicationEffect::Fence => {
-                self.edit_replication().fenced.get_or_insert(epoch);
-                self.outdate_targets(&Vec::from_iter(self.catalog.current().map(|index| index.id)));
+            ReplicationEffect::Fence => self.fence(None),
+            ReplicationEffect::FenceFor(successor) => self.fence(Some(successor)),
+            ReplicationEffect::Withdraw => {
+                let following = self.edit_following()?;
+                if following.order == FollowerOrder::Promote {
+                    (following.order, following.forgets_deletes) = (FollowerOrder::Follow, Since(false));
+                }
             }
         }
         Ok(())
     }
 
+    /// Only the first successor counts, though each of the cluster's repositories may have a claim.
+    fn fence(&mut self, successor: Option<u64>) {
+        let epoch = self.sealed;
+        let replication = self.edit_replication();
+        if replication.fenced.is_none() {
+            (replication.fenced, replication.successor) = (Some(epoch), Since(successor));
+        }
+        self.outdate_targets(&Vec::from_iter(self.catalog.current().map(|index| index.id)));
+    }
+
+    /// A lost write may have been to an index that has been made anew, or that an alias has been moved to, under any name. So
+    /// all indexes leap beyond the seqs of all, and so do later ones.
+    fn leap_seqs(&mut self, leap: Seq) {
+        let mut least = 0;
+        if leap > 0 && self.is_at_11() {
+            least = self.next_seqs.values().copied().fold(self.catalog.replication.0.least_seq.0, Seq::max) + leap;
+            self.edit_replication().least_seq = Since(least);
+        }
+        for index in Vec::from_iter(self.catalog.current().map(|index| index.id)) {
+            self.raise_seqs(index, least.max(self.next_seqs.get(&index).copied().unwrap_or(0) + leap));
+        }
+    }
+
+    /// That of a new index.
+    pub(super) fn first_seq(&self) -> Seq {
+        if self.is_at_11() { self.catalog.replication.0.first_seq() } else { 0 }
+    }
+
+    fn is_at_11(&self) -> bool {
+        self.roster.cluster_version >= ClusterVersion::V11
+    }
+
     /// The source has accepted all of it, so nothing is held to a limit or a block.
     fn adopt(&mut self, adoption: Adoption, draft: &mut Draft) -> Result<(), Error> {
-        let (Adoption { deleted, indexes, global, seqs, keys }, epoch) = (adoption, self.sealed);
+        let (Adoption { deleted, indexes, global, seqs, keys, source_time, least_seq }, epoch) =
+            (adoption, self.sealed);
         self.edit_following()?;
         for &id in &deleted {
             self.edit_catalog().delete_index(id, epoch);
@@ -186,7 +233,10 @@ impl State {
         }
         seqs.into_iter().for_each(|(index, least)| self.raise_seqs(index, least));
         let now = self.time();
-        self.keys.inherit(&keys, now);
+        self.keys.inherit(&keys, source_time.0, now);
+        if least_seq > self.catalog.replication.0.least_seq {
+            self.edit_replication().least_seq = least_seq;
+        }
         self.edit_following()?.last_index = self.last_index;
         Ok(())
     }
@@ -209,7 +259,7 @@ impl State {
 
     /// See [`Keys::page`](super::keys::Keys::page).
     pub fn key_page(&self, after: Option<Epoch>, through: Epoch, from: u64) -> KeyPage {
-        let (records, next) = self.keys.page(after, through, from);
+        let (records, next) = self.keys.page((after, through), from, self.is_at_11());
         let seq_of = |index: &Arc<Index>| Some((index.id, *self.next_seqs.get(&index.id)?));
         KeyPage { records, next, seqs: self.catalog.entries.iter().filter_map(|it| seq_of(&it.index)).collect() }
     }

@@ -100,14 +100,6 @@ impl<T> Read<T> {
     }
 }
 
-impl<T, E> Read<Result<T, E>> {
-    /// The failure by itself, or else the value with its snapshot.
-    pub fn transpose(self) -> Result<Read<T>, E> {
-        let Read { epoch, stale, expiry, value } = self;
-        value.map(|value| Read { epoch, stale, expiry, value })
-    }
-}
-
 /// The collection at one epoch.
 ///
 /// Its larger futures are boxed. Otherwise each caller would compile its own copy of the whole search.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 pub const REPLICATION: &str = "/_plugins/_replication/_all";
 /// All that a search can tell of its hits. They all tie.
 const WHOLE_HITS: &str = r#"{"size": 1000, "version": true, "seq_no_primary_term": true}"#;
-const COUNT_UP: &str = r#"{"script": {"source": "ctx._source.n += 1"}, "upsert": {"n": 1}}"#;
+pub const COUNT_UP: &str = r#"{"script": {"source": "ctx._source.n += 1"}, "upsert": {"n": 1}}"#;
 
 pub async fn follow(follower: &Rig<'_>, body: Json) {
     add_plain_vault(follower).await;
@@ -25,7 +25,7 @@ pub async fn status(rig: &Rig<'_>) -> Json {
     rig.get(&format!("{REPLICATION}/_status")).await
 }
 
-async fn present_epoch(rig: &Rig<'_>) -> u64 {
+pub async fn present_epoch(rig: &Rig<'_>) -> u64 {
     rig.get("/_count?min_epoch=0").await["epoch"].as_u64().unwrap()
 }
 
@@ -46,7 +46,7 @@ pub async fn lift_fence(source: &Rig<'_>) {
 }
 
 /// One attempt, at a gateway that is up.
-async fn try_once(rig: &Rig<'_>, line: &str, key: Option<&str>, body: &str) -> (u16, Json) {
+pub async fn try_once(rig: &Rig<'_>, line: &str, key: Option<&str>, body: &str) -> (u16, Json) {
     loop {
         match rig.send(rig.any_gateway(), line, key, body).await {
             Some(answer) => return answer,
@@ -95,7 +95,11 @@ async fn everything(rig: &Rig<'_>) -> Json {
             hits,
         ]);
     }
-    json!([indexes, rig.get("/_index_template").await, rig.insist("GET /_scripts/price", "").await.1])
+    json!([
+        indexes,
+        rig.get("/_index_template?min_epoch=0").await,
+        rig.insist("GET /_scripts/price?min_epoch=0", "").await.1
+    ])
 }
 
 async fn assert_alike(source: &Rig<'_>, follower: &Rig<'_>, after: &str) {

@@ -69,7 +69,8 @@ impl Plan {
             }
             Some(index)
         };
-        self.adoption(step, define).await
+        // Templates have no history, so clients would see them before their sync point.
+        Ok(Adoption { global: None, ..self.adoption(step, define).await? })
     }
 
     async fn adoption(

@@ -1,6 +1,6 @@
 //! `_plugins/_replication/_all`. As in OpenSearch, but all indexes are followed together, and epochs stand for checkpoints.
 
-use super::Follow;
+use super::{Follow, deletes};
 use crate::format::*;
 use crate::repository::Repository;
 use crate::store::Store;
@@ -24,8 +24,6 @@ use tokio::time::{Instant, sleep};
 const EPOCH_LEAP: u64 = 1_000_000_000_000;
 /// For so long, `_start` waits for a backup that has just been begun.
 const WAIT_FOR_A_BEACON: Duration = Duration::from_secs(15);
-/// For so long, a deleted document's version is promised to carry on.
-const VERSIONS_OF_DELETES_LAST: Duration = Duration::from_secs(10 * 60);
 const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
@@ -87,13 +85,20 @@ impl Snapshots {
             return Err(Failure::illegal(reason));
         } else if let Some(following) = replication.follower() {
             if !is_forced {
-                self.check_first(&request, following).await?;
+                let task = task_of(&request, following).await?;
+                self.check_first(&request, following, &task).await?;
                 if !may_forget_deletes && matches!(following.order, FollowerOrder::Follow | FollowerOrder::Pause) {
-                    check_deletes_have_lapsed(&request, following).await?;
+                    deletes::check_lapsed(&task, following)?;
                 }
             }
-            let order = if is_forced { FollowerOrder::Force } else { FollowerOrder::Promote };
-            match give_order(&request, order, None).await {
+            let order = if is_forced {
+                ReplicationChange::Order(FollowerOrder::Force, None)
+            } else if may_forget_deletes && gateway.is_at(ClusterVersion::V11, deadline.left()).await? {
+                ReplicationChange::PromoteWithoutDeletes
+            } else {
+                ReplicationChange::Order(FollowerOrder::Promote, None)
+            };
+            match give_order(&request, order).await {
                 // It has been promoted meanwhile.
                 Err(failure) if failure.is_final() => {}
                 given => given?,
@@ -101,22 +106,32 @@ impl Snapshots {
         }
         loop {
             let following = gateway.replication(deadline.left()).await.map_err(|_| goes_on())?.following.clone();
-            if let Some(Promotion { source_epoch, is_lossless, .. }) = following.ok_or_else(not_a_follower)?.promotion {
+            let Following { promotion, order, .. } = following.ok_or_else(not_a_follower)?;
+            if let Some(Promotion { source_epoch, is_lossless, .. }) = promotion {
                 return Ok(Reply::ok(&promoted(source_epoch, is_lossless)));
+            } else if matches!(order, FollowerOrder::Follow | FollowerOrder::Pause) {
+                // Its job has withdrawn the order.
+                return Err(claimed_by_another());
             }
             pause_unless_late(&request).await?;
         }
     }
 
     /// Refuses to promote a follower whose source has another successor. If the store is away, the job finds that out later.
-    async fn check_first(&self, request: &Request<'_>, following: &Following) -> Result<()> {
-        let source = continuous::status(&task_of(request, following).await?, "source");
+    async fn check_first(&self, request: &Request<'_>, following: &Following, task: &JobInfo) -> Result<()> {
+        if continuous::status(task, "has_rival") == true {
+            return Err(claimed_by_another());
+        }
+        let source = continuous::status(task, "source");
         let source = source.as_str().and_then(|digits| u64::from_str_radix(digits, 16).ok());
         let check = async {
             let repository = Repository::find(request, &following.repository).await?;
             let store = repository.open(&self.settings, request.gateway).await?;
             let (source, own) = source.zip(request.gateway.cluster()).ok_or_else(Failure::panic)?;
-            check_unclaimed(&store, source, own).await
+            match store.root(&successor_path(source)).await? {
+                Some(Successor { cluster, .. }) if cluster != own => Err(claimed_by_another()),
+                _ => Ok(()),
+            }
         };
         match tokio::time::timeout(request.deadline.left() / 4, check).await {
             Ok(Err(refusal)) if refusal.status == 409 => Err(refusal),
@@ -125,32 +140,11 @@ impl Snapshots {
     }
 }
 
-/// A snapshot of cluster version 10 lacks the versions of deleted documents. So long as the source keeps some that the follower never had, a late write
-/// with an external version could bring a document back there.
-async fn check_deletes_have_lapsed(request: &Request<'_>, following: &Following) -> Result<()> {
-    let task = task_of(request, following).await?;
-    if continuous::status(&task, "has_deletes") == true {
-        return Ok(());
-    }
-    let snapshot = continuous::status(&task, "snapshot_time_in_millis").as_i64();
-    let replayed = following.points.last().zip(snapshot).map_or(0, |(point, taken)| point.time.0.saturating_sub(taken));
-    let left = VERSIONS_OF_DELETES_LAST.saturating_sub(Duration::from_millis(replayed.max(0) as u64));
-    if left.is_zero() {
-        return Ok(());
-    }
-    let reason = format!(
-        "the follower lacks the versions of documents that were deleted just before its snapshot, so a late write with an \
-         external version could bring one back; let it follow for {} s more, or give [forget_deletes] if no client sends versions",
-        left.as_secs() + 1
-    );
-    Err(Failure::new(409, "replication_exception", reason))
-}
-
 /// Answers once the follower stays at one epoch.
 async fn pause(request: Request<'_>) -> Result<Reply> {
     request.params.finish()?;
     request.object("pause replication")?.finish()?;
-    give_order(&request, FollowerOrder::Pause, None).await?;
+    give_order(&request, ReplicationChange::Order(FollowerOrder::Pause, None)).await?;
     loop {
         let replication = request.gateway.replication(request.deadline.left()).await.map_err(|_| goes_on())?;
         let Some(following) = replication.follower().filter(|it| it.order == FollowerOrder::Pause) else { break };
@@ -167,16 +161,17 @@ async fn resume(request: Request<'_>) -> Result<Reply> {
     let mut body = request.object("resume replication")?;
     let allows_stale_reads = body.read("allow_stale_reads", json::flag)?;
     body.finish()?;
-    give_order(&request, FollowerOrder::Follow, allows_stale_reads).await.map(|()| acknowledged())
+    give_order(&request, ReplicationChange::Order(FollowerOrder::Follow, allows_stale_reads))
+        .await
+        .map(|()| acknowledged())
 }
 
-async fn give_order(request: &Request<'_>, order: FollowerOrder, allows_stale_reads: Option<bool>) -> Result<()> {
+async fn give_order(request: &Request<'_>, order: ReplicationChange) -> Result<()> {
     let Request { gateway, deadline, .. } = request;
     if gateway.replication(deadline.left()).await?.following.is_none() {
         return Err(not_a_follower());
     }
-    let change = ReplicationChange::Order(order, allows_stale_reads);
-    Ok(gateway.change_replication(change, request.key_of_whole()?, deadline.left()).await?)
+    Ok(gateway.change_replication(order, request.key_of_whole()?, deadline.left()).await?)
 }
 
 async fn status(mut request: Request<'_>) -> Result<Reply> {
@@ -257,15 +252,9 @@ pub(super) fn promoted(epoch: Epoch, is_lossless: bool) -> Json {
     json!({"acknowledged": true, "epoch": epoch, "lossless": is_lossless})
 }
 
-pub(super) async fn check_unclaimed(store: &Store, source: u64, own: u64) -> Result<()> {
-    match store.root(&successor_path(source)).await? {
-        Some(Successor { cluster }) if cluster != own => Err(Failure::new(
-            409,
-            "replication_exception",
-            "another follower has claimed the source's place; if that one is gone for good, give [force]",
-        )),
-        _ => Ok(()),
-    }
+pub(super) fn claimed_by_another() -> Failure {
+    let reason = "another follower has claimed the source's place; if that one is gone for good, give [force]";
+    Failure::new(409, "replication_exception", reason)
 }
 
 /// Checks that this cluster can follow the source of a repository, and gives that source's number and its beacon.

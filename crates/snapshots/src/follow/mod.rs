@@ -4,7 +4,7 @@
 //!  SOURCE                          the repository                        FOLLOWER
 //!  takes a snapshot          -->   sources/CLUSTER     -->   loads the snapshot that it names
 //!  saves a segment a second  -->   log/STREAM/EPOCH    -->   replays a round, and makes a sync point
-//!  is fenced, and marks      <--   successors/CLUSTER  <--   is told to stop
+//!  is fenced for it, marks   <--   successors/CLUSTER  <--   is told to stop
 //!  its segments as the last  -->                       -->   is promoted at the first of those, or at once if forced
 //! ```
 //!
@@ -13,7 +13,11 @@
 //! only while its bookmark stands, so a gateway that was held up can do no harm.
 
 mod definitions;
+mod deletes;
 pub mod endpoints;
+pub mod fence;
+pub mod home;
+mod promotion;
 mod replay;
 pub mod source;
 mod tail;
@@ -24,23 +28,21 @@ use crate::repository::Repository;
 use crate::store::{Store, fault, is_damage};
 use crate::{Settings, alarm, continuous};
 use definitions::Plan;
-use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::{FollowerOrder, Following, Gateway, JobEffect, JobInfo, ReplicationEffect, Work};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{Epoch, IndexId, WallTime};
+use epochal_model::{Epoch, IndexId, LogTime, WallTime};
 use replay::{Outcome, Round};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
-use tail::{MAX_SEGMENTS, Tail};
+use tail::{MAX_SEGMENTS, Outlook, SILENCE, Tail};
 use tokio::time::{Instant, sleep};
 
-/// After so long without a segment, it looks whether the source has begun another stream. An idle source saves one sooner.
-const SILENCE: Duration = Duration::from_secs(7);
 /// Between two looks for an order while it is paused, and between two tries after a failure.
 const PAUSE: Duration = Duration::from_millis(250);
 /// If a segment is older than this, in milliseconds, more are likely to follow it, and are read to share its round.
@@ -64,6 +66,8 @@ struct Opened {
     plan: Option<Arc<Plan>>,
     manifest: Option<Arc<Manifest>>,
     window: load::Window,
+    /// Where the log ended when it was first seen whole after the order for a planned promotion.
+    goal: Option<Epoch>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,8 +87,21 @@ pub struct Progress {
     blueprint: Option<Object>,
     /// Whether that sync point has all that the source will ever have.
     has_last: bool,
-    /// Whether it has told the source to stop.
+    /// Whether the source has then been fenced for another follower.
+    #[serde(default)]
+    has_rival: bool,
+    /// Whether it has told the source to stop, and whether it has done so by force.
     has_claimed: bool,
+    #[serde(default)]
+    has_forced: bool,
+    /// A log time of the source that is no earlier than the snapshot, and what [`deletes`] has made of that.
+    #[serde(default)]
+    loaded_by: Option<LogTime>,
+    #[serde(default)]
+    deletes_left: Option<Duration>,
+    /// What it waits for, other than the next segment.
+    #[serde(default)]
+    hindrance: Option<String>,
     is_paused: bool,
     /// Of the snapshot that it loads, and of those that it has.
     total: u64,
@@ -157,7 +174,12 @@ impl Job for Follow {
             phase: Phase::Beginning,
             blueprint,
             has_last,
+            has_rival: false,
             has_claimed,
+            has_forced: false,
+            loaded_by: None,
+            deletes_left: None,
+            hindrance: None,
             is_paused,
             total: 0,
             documents: 0,
@@ -174,8 +196,8 @@ impl Job for Follow {
             progress.load(step, progress.beacon.clone()).await?;
             return Ok(None);
         }
-        let order = following(step).await?.order;
-        let is_paused = order == FollowerOrder::Pause;
+        let following = following(step).await?;
+        let is_paused = following.order == FollowerOrder::Pause;
         if is_paused != progress.is_paused || is_paused {
             if std::mem::replace(&mut progress.is_paused, is_paused) && is_paused {
                 await_resumption(step).await?;
@@ -188,8 +210,8 @@ impl Job for Follow {
                 sleep(if progress.error.is_some() { PAUSE } else { Duration::ZERO }).await;
                 match progress.repository.open(&self.settings, step.gateway()).await {
                     Ok(store) => {
-                        let (plan, manifest, window) = Default::default();
-                        Opened { tail: Tail::new(store.clone()), store, plan, manifest, window }
+                        let (plan, manifest, window, goal) = Default::default();
+                        Opened { tail: Tail::new(store.clone()), store, plan, manifest, window, goal }
                     }
                     Err(failure) if progress.error.is_none() => return Err(failure),
                     Err(_) => {
@@ -200,7 +222,7 @@ impl Job for Follow {
             }
         };
         let mut next = progress.clone();
-        let end = match opened.advance(step, &mut next, order).await {
+        let end = match opened.advance(step, &mut next, &following).await {
             Ok(end) => end,
             Err(failure)
                 if is_damage(&failure)
@@ -233,17 +255,19 @@ impl Job for Follow {
             _ if progress.blueprint.is_none() => "loading",
             _ => "replaying",
         };
+        let deletes_left = if progress.beacon.has_deletes { Some(Duration::ZERO) } else { progress.deletes_left };
         json!({
             "phase": phase,
             "source": format!("{:016x}", progress.source),
             "snapshot_time_in_millis": progress.snapshot_time,
-            "has_deletes": progress.beacon.has_deletes,
+            "deletes_lapse_in_millis": deletes_left.map(|it| it.as_millis() as u64),
             "total": progress.total,
             "created": progress.documents,
             "changes": progress.changes,
             "read_epoch": if let Phase::Replaying(at) = progress.phase { at.through } else { progress.after },
             "source_is_fenced": progress.has_last,
-            "error": progress.error,
+            "has_rival": progress.has_rival,
+            "error": progress.error.as_ref().or(progress.hindrance.as_ref()),
         })
     }
 }
@@ -265,7 +289,9 @@ impl Progress {
         self.offset = following(step).await?.last_index;
         (self.after, self.beacon, self.phase) = (beacon.after, beacon, Phase::Loading(Default::default(), None));
         (self.blueprint, self.has_last, self.total, self.documents, self.error) = Default::default();
-        self.snapshot_time = None;
+        (self.snapshot_time, self.loaded_by, self.deletes_left, self.hindrance) = Default::default();
+        // A planned claim is good for one stream.
+        self.has_claimed = self.has_forced;
         Ok(())
     }
 
@@ -281,53 +307,42 @@ impl Opened {
         &mut self,
         step: &mut Step,
         progress: &mut Progress,
-        order: FollowerOrder,
+        following: &Following,
     ) -> Result<Option<Stage<Progress>>> {
         self.tail.seek(&progress.beacon.stream, progress.after);
-        // The source takes no writes from the claim on, so a planned one waits until there is little left to replay.
-        let has_caught_up = progress.blueprint.is_some() && self.tail.is_at_end() && self.tail.segments().len() <= 3;
-        let is_forced = order == FollowerOrder::Force;
         match progress.phase {
-            _ if !progress.has_claimed && (is_forced || order == FollowerOrder::Promote && has_caught_up) => {
-                self.claim(step, progress.source, is_forced).await?;
-                progress.has_claimed = true;
+            _ if following.order == FollowerOrder::Force && !progress.has_forced => {
+                self.claim_by_force(step, progress).await?
             }
             Phase::Loading(at, mapped) => self.load(step, progress, at, mapped).await?,
             Phase::Replaying(at) => self.replay(step, progress, at).await?,
-            Phase::Beginning | Phase::Waiting => return self.wait(step, progress, order).await,
+            Phase::Beginning | Phase::Waiting => match self.see_to_promotion(step, progress, following).await? {
+                ControlFlow::Break(end) => return Ok(end),
+                ControlFlow::Continue(()) => self.wait(step, progress, following.order).await?,
+            },
         }
         Ok(None)
     }
 
-    /// Waits for the next segment, or for the moment to be promoted.
-    async fn wait(
-        &mut self,
-        step: &mut Step,
-        progress: &mut Progress,
-        order: FollowerOrder,
-    ) -> Result<Option<Stage<Progress>>> {
+    /// Waits for the next segment, and begins its round.
+    async fn wait(&mut self, step: &mut Step, progress: &mut Progress, order: FollowerOrder) -> Result<()> {
         let began = Instant::now();
-        if progress.has_claimed
-            && (progress.has_last || order == FollowerOrder::Force && self.has_all(progress).await?)
-        {
-            ask_for(step, ReplicationEffect::Promote(progress.has_last));
-            return Ok(Some(Stage::ended(Reply::ok(&endpoints::promoted(progress.after, progress.has_last)))));
-        }
         while self.tail.segments().is_empty() {
             self.tail.look().await?;
-            let may_claim = order == FollowerOrder::Promote && !progress.has_claimed;
             if !self.tail.segments().is_empty() {
                 break;
-            } else if may_claim || following(step).await?.order != order {
-                return Ok(None);
+            } else if following(step).await?.order != order {
+                return Ok(());
             } else if began.elapsed() > SILENCE {
-                // The log had passed that snapshot before the source named it. So a segment that is missing now will never come.
-                let beacon = self.later_beacon(progress).await?;
-                self.tail.look_closely().await?;
-                if let Some(beacon) = beacon.filter(|_| self.tail.segments().is_empty()) {
-                    progress.reload(step, beacon).await?;
+                match self.outlook(progress).await? {
+                    Outlook::More => {}
+                    Outlook::End => return Ok(()),
+                    Outlook::Snapshot(beacon) => return progress.reload(step, beacon).await,
+                    Outlook::Gap(reason) => {
+                        progress.hindrance = Some(reason);
+                        return Ok(());
+                    }
                 }
-                return Ok(None);
             }
         }
         let now = step.gateway().host().wall_clock().as_millis() as Time;
@@ -338,24 +353,11 @@ impl Opened {
             }
         }
         let at = replay::Position::begin(&self.tail).ok_or_else(Failure::panic)?;
-        self.replay(step, progress, at).await.map(|()| None)
+        self.replay(step, progress, at).await
     }
 
-    /// Whether it is at a sync point, and the repository has no more that it could replay.
-    async fn has_all(&mut self, progress: &Progress) -> Result<bool> {
-        if self.tail.segments().is_empty() {
-            self.tail.look_closely().await.or_else(|failure| is_damage(&failure).then_some(()).ok_or(failure))?;
-        }
-        Ok(progress.blueprint.is_some() && self.tail.segments().is_empty())
-    }
-
-    /// Tells the source to stop. Of several followers, only the first may take its place, unless another is forced to.
-    async fn claim(&self, step: &Step, source: u64, is_forced: bool) -> Result<()> {
-        let cluster = step.gateway().cluster().ok_or_else(Failure::panic)?;
-        if self.store.create_root(&successor_path(source), &Successor { cluster }).await? || is_forced {
-            return Ok(());
-        }
-        endpoints::check_unclaimed(&self.store, source, cluster).await
+    async fn outlook(&mut self, progress: &Progress) -> Result<Outlook> {
+        self.tail.outlook(progress.source, progress.beacon.epoch).await
     }
 
     async fn replay(&mut self, step: &mut Step, progress: &mut Progress, mut at: replay::Position) -> Result<()> {
@@ -375,8 +377,10 @@ impl Opened {
             Outcome::Adopt(adoption) => ask_for(step, ReplicationEffect::Adopt(adoption.into())),
             Outcome::Wrote(count) => progress.changes += count as u64,
             Outcome::Ended(count, adoption) => {
+                self.note_deletes(progress, plan, last).await?;
+                progress.has_rival = self.is_for_a_rival(step, progress, last.followed()).await?;
                 ask_for(step, ReplicationEffect::Reach(adoption.into(), last.epoch, WallTime(last.time)));
-                (progress.after, progress.phase) = (last.epoch, Phase::Waiting);
+                (progress.after, progress.phase, progress.hindrance) = (last.epoch, Phase::Waiting, None);
                 (progress.blueprint, progress.has_last) = (Some(plan.object.clone()), last.followed().is_last);
                 progress.changes += count as u64;
             }
@@ -395,6 +399,7 @@ impl Opened {
         let manifest = self.manifest(&progress.beacon).await?;
         progress.snapshot_time = Some(manifest.head.started);
         let first = self.first_segment(&progress.beacon).await?;
+        progress.loaded_by = first.log_time;
         let plan = self.plan(&first, progress.offset).await?;
         let kept = manifest.indexes.iter().filter(|(id, _)| plan.destination(**id).is_some());
         let (ids, counts): (Vec<IndexId>, Vec<u64>) = kept.map(|(&id, contents)| (id, contents.documents)).unzip();

@@ -9,6 +9,7 @@ use crate::format::*;
 use crate::lanes::{Dealt, Lanes};
 use crate::load::Line;
 use crate::store::Store;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::Result;
 use epochal_gateway::Adoption;
 use epochal_jobs::Step;
@@ -86,6 +87,11 @@ impl Round<'_> {
             }
             adoption.keys = records.into();
             adoption.seqs = self.plan.own_seqs(self.segments.iter().flat_map(|it| &it.followed().seqs));
+            if let Some(last) =
+                self.segments.last().filter(|_| self.step.gateway().known_cluster_version() >= ClusterVersion::V11)
+            {
+                (adoption.source_time, adoption.least_seq) = (Since(last.log_time), Since(last.followed().least_seq));
+            }
             at.is_mapped = true;
             return Ok(Outcome::Adopt(adoption));
         }

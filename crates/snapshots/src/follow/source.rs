@@ -3,19 +3,17 @@
 use crate::format::*;
 use crate::store::{AT_ONCE, Store, sha256};
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::Blueprint;
+use epochal_gateway::{Blueprint, Replication};
 use epochal_jobs::Step;
 use epochal_model::{Epoch, IndexId, Seq};
 use futures::future::try_join3;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
-use std::future::pending;
 
 /// A source at the end of a segment.
 pub struct Standing {
     pub blueprint: Blueprint,
-    /// See [`Replication::fenced`](epochal_gateway::Replication::fenced).
-    pub fenced: Option<Epoch>,
+    pub replication: Replication,
 }
 
 impl Standing {
@@ -27,6 +25,7 @@ impl Standing {
         previous: Option<&ForFollowers>,
         has_all_keys: bool,
     ) -> Result<ForFollowers> {
+        let Replication { fenced, successor, .. } = self.replication;
         let encoded = epochal_compat::encode(&self.blueprint);
         let hash = sha256(&encoded);
         let blueprint = async {
@@ -36,8 +35,7 @@ impl Standing {
             }
         };
         // What a fenced source refuses may be sent to its successor, so the keys of that stay behind.
-        let (folder, through) =
-            (folder_of_segment(FOLLOWERS, stream, after), self.fenced.map_or(epoch, |it| it.min(epoch)));
+        let (folder, through) = (folder_of_segment(FOLLOWERS, stream, after), fenced.map_or(epoch, |it| it.min(epoch)));
         let all_keys = async {
             match has_all_keys {
                 true => save_keys(step, store, &folder, (None, through)).await.map(|(objects, _)| Some(objects)),
@@ -46,8 +44,9 @@ impl Standing {
         };
         let keys = save_keys(step, store, &folder, (Some(after), through));
         let (blueprint, (keys, seqs), all_keys) = try_join3(blueprint, keys, all_keys).await?;
-        let is_last = self.fenced.is_some_and(|fenced| fenced <= epoch);
-        Ok(ForFollowers { blueprint, hash, keys, all_keys, seqs, is_last })
+        let is_last = fenced.is_some_and(|fenced| fenced <= epoch);
+        let (successor, least_seq) = (successor.0.filter(|_| is_last), self.replication.first_seq());
+        Ok(ForFollowers { blueprint, hash, keys, all_keys, seqs, is_last, successor, least_seq })
     }
 }
 
@@ -71,15 +70,4 @@ async fn save_keys(
     });
     let (objects, mut seqs): (Vec<_>, Vec<_>) = saved.boxed().try_buffered(AT_ONCE).try_collect().await?;
     Ok((objects.into_iter().flatten().collect(), seqs.pop().unwrap_or_default()))
-}
-
-/// Ends only if a follower has claimed this cluster's place. It looks once.
-pub async fn until_succeeded(step: &Step, store: &Store) {
-    let gateway = step.gateway();
-    let may_be = gateway.known_cluster_version() >= epochal_compat::ClusterVersion::V10
-        && gateway.known_replication().fenced.is_none();
-    match gateway.cluster().filter(|_| may_be) {
-        Some(cluster) if matches!(store.peek::<Successor>(&successor_path(cluster)).await, Ok(Some(_))) => {}
-        _ => pending().await,
-    }
 }

@@ -1,7 +1,7 @@
 //! Reads a stream's segments as they appear, ahead of their replay.
 
 use crate::format::*;
-use crate::store::Store;
+use crate::store::{Store, is_damage};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
 use std::collections::VecDeque;
@@ -15,6 +15,20 @@ use tokio::time::{Instant, sleep_until};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// So many are read ahead, and may share one sync point.
 pub const MAX_SEGMENTS: usize = 32;
+/// After so long without a segment, a stream may have ended. An idle source saves one sooner.
+pub const SILENCE: Duration = Duration::from_secs(7);
+
+/// What the repository has beyond the segments that have been read.
+pub enum Outlook {
+    /// The next one, which has now been read too.
+    More,
+    /// Nothing.
+    End,
+    /// A snapshot from after a segment that is missing or damaged.
+    Snapshot(Beacon),
+    /// A later part of the log, and as yet no snapshot that leads there. This says so.
+    Gap(String),
+}
 
 pub struct Tail {
     store: Store,
@@ -23,21 +37,24 @@ pub struct Tail {
     after: Epoch,
     segments: VecDeque<Arc<Segment>>,
     next_look: Instant,
+    last_look: Instant,
     /// Whether its last look has found nothing.
     is_at_end: bool,
+    /// When it has last seen a segment appear.
+    grew: Option<Instant>,
 }
 
 impl Tail {
     pub fn new(store: Store) -> Tail {
-        let (stream, after, segments, is_at_end) = Default::default();
-        Tail { store, stream, after, segments, next_look: Instant::now(), is_at_end }
+        let (stream, after, segments, is_at_end, grew) = Default::default();
+        Tail { store, stream, after, segments, next_look: Instant::now(), last_look: Instant::now(), is_at_end, grew }
     }
 
     /// Forgets the segments up to an epoch.
     pub fn seek(&mut self, stream: &str, after: Epoch) {
         self.segments.retain(|segment| segment.after >= after);
         if self.stream != stream || self.segments.front().is_some_and(|first| first.after != after) {
-            (self.stream, self.segments) = (stream.into(), VecDeque::new());
+            (self.stream, self.segments, self.is_at_end, self.grew) = (stream.into(), VecDeque::new(), false, None);
         }
         self.after = after;
     }
@@ -51,7 +68,8 @@ impl Tail {
         self.is_at_end
     }
 
-    fn end(&self) -> Epoch {
+    /// The epoch that the next segment to be read follows.
+    pub fn end(&self) -> Epoch {
         self.segments.back().map_or(self.after, |last| last.epoch)
     }
 
@@ -68,6 +86,45 @@ impl Tail {
     pub async fn look_closely(&mut self) -> Result<()> {
         let found = self.store.root(&segment_path(&self.stream, self.end())).await?;
         self.add(found)
+    }
+
+    /// The only test of whether it is at the repository's end, since a missing segment may as well be a hole. A failure tells nothing.
+    pub async fn outlook(&mut self, source: u64, loaded: Epoch) -> Result<Outlook> {
+        if self.has_next().await? {
+            return Ok(Outlook::More);
+        }
+        let (end, path) = (self.end(), beacon_path(source));
+        let mut beyond = self.store.streams_from(&self.stream, end).await?;
+        // While its own stream grows, another is that of a copy of the source.
+        let is_growing = self.grew.is_some_and(|it| it.elapsed() < SILENCE);
+        beyond.retain(|stream, _| *stream == self.stream || !is_growing && is_stream_of(stream, source));
+        let beacon = match self.store.required::<Beacon>(&path).await {
+            Err(failure) if is_damage(&failure) && beyond.is_empty() => None,
+            beacon => Some(beacon?),
+        };
+        // The log had passed all that they name. So a segment that is still missing will never come.
+        Ok(if self.has_next().await? {
+            Outlook::More
+        } else if let Some(beacon) = beacon.filter(|it| it.epoch > end.max(loaded)) {
+            Outlook::Snapshot(beacon)
+        } else if beyond.contains_key(&self.stream) {
+            let path = segment_path(&self.stream, end);
+            Outlook::Gap(format!("[{path}] is missing or damaged, so it waits for the source's next snapshot"))
+        } else if !beyond.is_empty() {
+            Outlook::Gap(format!(
+                "the log ends at epoch {end}, and begins anew, so it waits for the source's next snapshot. If the source has \
+                 moved to new addresses, or was copied, register the repository there again"
+            ))
+        } else {
+            Outlook::End
+        })
+    }
+
+    async fn has_next(&mut self) -> Result<bool> {
+        match self.look_closely().await {
+            Err(failure) if is_damage(&failure) => Ok(false),
+            looked => looked.map(|()| !self.is_at_end),
+        }
     }
 
     /// Those up to an epoch, which have been seen before.
@@ -96,7 +153,10 @@ impl Tail {
                 .store
                 .damaged(&segment_path(&self.stream, after), "is not one that can be followed there"));
         }
-        self.is_at_end = found.is_none();
+        if self.is_at_end && found.is_some() && self.last_look.elapsed() < SILENCE {
+            self.grew = Some(Instant::now());
+        }
+        (self.is_at_end, self.last_look) = (found.is_none(), Instant::now());
         self.segments.extend(found.map(Arc::new));
         Ok(())
     }

@@ -25,7 +25,7 @@ impl Snapshot {
     pub fn steps_over_rows(&self) -> impl Iterator<Item = Range<Seq>> {
         self.row_parts().flat_map(|part| {
             let sparse = match part.kind {
-                Kind::Segment(segment, _) if segment.rows.rank_words().is_none() => Some(&segment.rows),
+                Kind::Segment(segment, _) if segment.rows.rank_words().is_none() => Some(&*segment.rows),
                 _ => None,
             };
             let all = part.seqs().take_while(move |_| sparse.is_none()).map(|seq| seq..seq + 1);

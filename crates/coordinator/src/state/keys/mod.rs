@@ -14,7 +14,7 @@ use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
 use epochal_compat::Since;
 use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, LogTime};
-use inherited::{INHERITED, already_applied};
+use inherited::{INHERITED, SourceClock, SourceTime, already_applied};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -49,6 +49,7 @@ pub(super) struct Keys {
     #[serde(skip)]
     held: BTreeMap<Application, u64>,
     pub added: Since<9, AddedApplications>,
+    source_clock: Since<11, Option<SourceClock>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +63,8 @@ struct Chunk {
     records: Bytes,
     /// Whether its records end with their applications.
     has_applications: Since<8, bool>,
+    /// When the source had its keys come, if they are inherited and that is known.
+    claimed: Since<11, Option<SourceTime>>,
 }
 
 impl Chunk {
@@ -89,25 +92,39 @@ struct Record {
     /// How many epochs after its chunk's it was sealed.
     epochs: u16,
     application: Application,
+    /// Its request may yet come to nothing, so no follower gets this record. See [`Keys::confirm`].
+    is_tentative: bool,
 }
+
+/// The bit of [`Record::back`] that [`Record::is_tentative`] is kept in, from cluster version 11 on.
+const TENTATIVE: u32 = 1 << 31;
 
 impl Record {
     /// Without its application.
     const BYTES: usize = 22;
 
+    /// One that has no place yet.
+    fn of(key: u128, body: u64, application: Application) -> Record {
+        let (key, body) = (prefix(&key.to_le_bytes()), prefix(&body.to_le_bytes()));
+        Record { key, body, back: 0, epochs: 0, application, is_tentative: false }
+    }
+
     fn read(bytes: &[u8]) -> Record {
+        let back = u32::from_le_bytes(prefix(&bytes[16..]));
         let application = bytes[Record::BYTES..].first_chunk().map(|&bytes| Application(u32::from_le_bytes(bytes)));
         Record {
             key: prefix(bytes),
             body: prefix(&bytes[10..]),
-            back: u32::from_le_bytes(prefix(&bytes[16..])),
+            back: back & !TENTATIVE,
+            is_tentative: back & TENTATIVE != 0,
             epochs: u16::from_le_bytes(prefix(&bytes[20..])),
             application: application.unwrap_or(Application::UNKNOWN),
         }
     }
 
     fn write(&self, with_application: bool, out: &mut BytesMut) {
-        for field in [&self.key[..], &self.body, &self.back.to_le_bytes(), &self.epochs.to_le_bytes()] {
+        let back = self.back | if self.is_tentative { TENTATIVE } else { 0 };
+        for field in [&self.key[..], &self.body, &back.to_le_bytes(), &self.epochs.to_le_bytes()] {
             out.extend_from_slice(field);
         }
         if with_application {
@@ -160,15 +177,26 @@ impl Keys {
 
     /// Claims a key for the present epoch, unless it is taken.
     pub fn claim(&mut self, wanted: IdempotencyKey, epoch: Epoch, now: LogTime) -> Option<Repeat> {
+        self.claim_as(wanted, false, epoch, now)
+    }
+
+    /// The same. If it `is_tentative`, it passes to a follower only once it is [confirmed](Keys::confirm).
+    pub fn claim_as(
+        &mut self,
+        wanted: IdempotencyKey,
+        is_tentative: bool,
+        epoch: Epoch,
+        now: LogTime,
+    ) -> Option<Repeat> {
         if let Some(repeat) = self.find(wanted) {
             return Some(repeat);
         }
-        let key = prefix(&wanted.key.to_le_bytes());
-        if !self.has_room_for(&key, wanted.application.0) {
+        let record = Record { is_tentative, ..Record::of(wanted.key, wanted.body, wanted.application.0) };
+        if !self.has_room_for(&record.key, record.application) {
             let reason = format!("too many idempotency keys are in use, of {MAX_KEYS} at most; send larger bulks");
             return Some(Repeat::Refused(ErrorKind::Overloaded.because(reason)));
         }
-        self.add(key, prefix(&wanted.body.to_le_bytes()), wanted.application.0, epoch, now);
+        self.add(record, (epoch, None), now);
         None
     }
 
@@ -184,23 +212,26 @@ impl Keys {
         (self.len() < MAX_KEYS || !has_its_share) && neighbours.count() < MAX_CHAIN
     }
 
-    fn add(&mut self, key: [u8; 10], body: [u8; 6], application: Application, epoch: Epoch, now: LogTime) {
+    fn add(&mut self, record: Record, (epoch, claimed): (Epoch, Option<SourceTime>), now: LogTime) {
+        let Record { key, application, .. } = record;
         let head = self.head(&key);
-        let has_chain = self.chain(head).next().is_some();
+        let has_chain = self.chunks.front().is_some_and(|oldest| oldest.first <= head);
         self.newest += 1;
         let back = if has_chain { (self.newest - head) as u32 } else { 0 };
         self.set_head(&key, self.newest);
         *self.held.entry(application).or_default() += 1;
-        let chunk = self.chunk_for_newest(application != Application::UNKNOWN, epoch, now);
+        let chunk = self.chunk_for_newest(application != Application::UNKNOWN, (epoch, claimed), now);
         // This copies nothing, unless a snapshot shares the chunk.
         let mut records = BytesMut::from(std::mem::take(&mut chunk.records));
-        let record = Record { key, body, back, epochs: (epoch.0 - chunk.epoch.0) as u16, application };
+        let record = Record { back, epochs: (epoch.0 - chunk.epoch.0) as u16, ..record };
         record.write(chunk.has_applications.0, &mut records);
         chunk.records = records.freeze();
     }
 
     pub fn forget_expired(&mut self, now: LogTime) {
-        let expired = self.chunks.iter().take_while(|chunk| chunk.time + CHUNK_TIME + KEY_TTL < now).count();
+        self.source_clock.0.iter_mut().for_each(|clock| clock.advance(now));
+        let has_expired = |chunk: &&Chunk| chunk.time + CHUNK_TIME + KEY_TTL < now || self.has_lapsed_at_source(chunk);
+        let expired = self.chunks.iter().take_while(has_expired).count();
         self.forget_chunks(expired);
     }
 
@@ -237,7 +268,7 @@ impl Keys {
         self.chunks.front().map_or(0, |oldest| self.newest + 1 - oldest.first)
     }
 
-    /// The records from this one back, each with its epoch.
+    /// The records from this one back that are still in force, each with its epoch.
     fn chain(&self, head: u64) -> impl Iterator<Item = (Record, Epoch)> {
         let mut next = Some(head);
         std::iter::from_fn(move || {
@@ -246,8 +277,9 @@ impl Keys {
             let record = chunk.record(number);
             next = (record.back > 0).then(|| number - u64::from(record.back));
             let epoch = Epoch(chunk.epoch.0 + u64::from(record.epochs));
-            Some((record, epoch))
+            Some((!self.has_lapsed_at_source(chunk)).then_some((record, epoch)))
         })
+        .flatten()
     }
 
     fn head(&self, key: &[u8; 10]) -> u64 {
@@ -261,10 +293,16 @@ impl Keys {
         self.heads[bucket_of(key)] = number;
     }
 
-    fn chunk_for_newest(&mut self, has_application: bool, epoch: Epoch, now: LogTime) -> &mut Chunk {
+    fn chunk_for_newest(
+        &mut self,
+        has_application: bool,
+        (epoch, claimed): (Epoch, Option<SourceTime>),
+        now: LogTime,
+    ) -> &mut Chunk {
         let is_open = |chunk: &Chunk| {
             now <= chunk.time + CHUNK_TIME
                 && (epoch == INHERITED) == (chunk.epoch == INHERITED)
+                && claimed == chunk.claimed.0
                 && u16::try_from(epoch.0 - chunk.epoch.0).is_ok()
         };
         if !self.chunks.back().is_some_and(|chunk| is_open(chunk) && (chunk.has_applications.0 || !has_application)) {
@@ -272,8 +310,8 @@ impl Keys {
                 // Gives back the room that it had to grow in.
                 full.records = Bytes::copy_from_slice(&full.records);
             }
-            let (records, has_applications) = (Bytes::new(), Since(has_application));
-            self.chunks.push_back(Chunk { first: self.newest, epoch, time: now, records, has_applications });
+            let (records, has_applications, claimed) = (Bytes::new(), Since(has_application), Since(claimed));
+            self.chunks.push_back(Chunk { first: self.newest, epoch, time: now, records, has_applications, claimed });
         }
         self.chunks.back_mut().expect("there is one by now")
     }

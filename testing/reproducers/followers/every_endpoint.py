@@ -1,0 +1,1 @@
+../shared/every_endpoint.py

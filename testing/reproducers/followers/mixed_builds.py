@@ -1,0 +1,1 @@
+../shared/mixed_builds.py
