@@ -84,7 +84,8 @@ def job_for(script: Path, program: str, share: float | None = None) -> Job:
     seconds, cpu_seconds = recorded_times().get(script.name, UNTIMED)
     cores = cpu_seconds / seconds * (HEADROOM if script.parent.name in JUDGED_BY_THE_CLOCK else 1)
     share = share or min(1, max(1 / MOST_IN_A_LANE, cores / LANE_CORES))
-    environment = {"PYTHONPATH": str(FOLDER / "shared"), **older_programs_for(script)}
+    referee = os.environ.get("REFEREE") or str(Path(program).with_name("referee"))
+    environment = {"PYTHONPATH": str(FOLDER / "shared"), "REFEREE": referee, **older_programs_for(script)}
     return Job(script.stem, [*WITH_OWN_NETWORK, sys.executable, "-B", str(script), program], seconds, share=share, environment=environment)
 
 

@@ -3,7 +3,7 @@
 use crate::history::{Failure, History, Stored};
 use crate::target::{Target, concurrently};
 use crate::wire;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,6 +16,9 @@ const IDS_IN_A_REQUEST: usize = 500;
 pub fn after_run(target: &Target, history: &mut History, sample: usize) -> Result<()> {
     let doubtful = history.bulks.iter().filter(|bulk| bulk.writes.iter().any(|write| write.is_unknown()));
     await_nodes(target, doubtful.clone().map(|bulk| bulk.trip.node).collect());
+    if !target.options.peer && doubtful.clone().next().is_some() {
+        await_a_later_write(target)?;
+    }
     let failed = history.writes().filter(|write| write.failure().is_some()).map(|write| write.id);
     let ids = thin_out(history.writes().map(|write| write.id).collect(), sample).into_iter().chain(failed);
     // Such a bulk may yet take effect. So its listings are read in one request, which is one snapshot.
@@ -58,6 +61,16 @@ fn await_nodes(target: &Target, nodes: BTreeSet<usize>) {
     if !nodes.is_empty() {
         std::thread::sleep(target.timeout() / 3);
     }
+}
+
+/// A write of unknown outcome may be sealed, and not yet visible. Once a later one is acknowledged, it is visible or never will be.
+/// This one deletes an id that no listing has, which a cluster takes even with full disks.
+fn await_a_later_write(target: &Target) -> Result<()> {
+    let request = target.request("POST", "/_bulk", "{\"delete\":{\"_id\":\"referee\"}}\n");
+    let wire::BulkAnswer { items } =
+        target.insist(&request).context("writes of unknown outcome may yet take effect")?;
+    ensure!(matches!(&items[..], [item] if item.result.error.is_none()), "the write before the read-back has failed");
+    Ok(())
 }
 
 #[derive(Deserialize)]

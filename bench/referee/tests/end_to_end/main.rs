@@ -110,6 +110,14 @@ fn bulks_that_take_effect_during_the_read_back_are_not_taken_for_torn() {
 }
 
 #[test]
+fn writes_that_a_stall_hides_at_the_end_of_a_run_are_not_blamed_later() {
+    let bench = Bench::new(Quirk::Stall, 5);
+    bench.expect("run --rate 10 --edit-rate 300 --seconds 2 --warmup 0", 0, "ok     nothing lost");
+    bench.server.set(Quirk::None);
+    bench.expect(RUN, 0, "ok     exact answer");
+}
+
+#[test]
 fn minority_side() {
     let run = "run --rate 30 --seconds 7 --isolated SECOND@0..7";
     let cases = [

@@ -19,6 +19,8 @@ pub enum Quirk {
     Partition,
     /// Within the contract: some writes get a 504, and take effect only once the first listings have been read back.
     Backlog,
+    /// Within the contract: after some epochs, bulks get a 500, and become visible only with a later write of a single item.
+    Stall,
     StaleForever,
     MinorityWrites,
     LosesWrites,
@@ -116,7 +118,7 @@ impl Server {
 
     /// `None` drops the connection.
     fn answer(&self, method: &str, url: &str, body: &[Value], second: bool) -> Option<(u16, Value)> {
-        let (quirk, ..) = *self.quirk.lock().unwrap();
+        let (quirk, _, first_epoch) = *self.quirk.lock().unwrap();
         let (path, query) = url.split_once('?').unwrap_or((url, ""));
         let path: Vec<&str> = path.split('/').filter(|part| !["", "listings"].contains(part)).collect();
         let cut_off = second && [Quirk::Partition, Quirk::StaleForever, Quirk::MinorityWrites].contains(&quirk);
@@ -141,6 +143,14 @@ impl Server {
                     self.backlog.lock().unwrap().push(body.to_vec());
                     (false, 504)
                 }
+                (Quirk::Stall, _) if writes.len() > 1 && self.store.read().unwrap().0 > first_epoch + 20 => {
+                    self.backlog.lock().unwrap().push(body.to_vec());
+                    (false, 500)
+                }
+                (Quirk::Stall | Quirk::None, _) => {
+                    self.backlog.lock().unwrap().drain(..).for_each(|body| drop(self.write(&bulk(&body), true, false)));
+                    (true, 200)
+                }
                 (Quirk::LosesWrites, 0..=2) => (false, 200),
                 (Quirk::TearsBulks, 0..=7) => {
                     self.write(&writes[..1], true, false);
@@ -160,7 +170,8 @@ impl Server {
         }
 
         // One at a time, so that every later one sees the backlog applied.
-        let mut backlog = (path == ["_mget"] && list(&first["ids"]).len() > 1).then(|| self.backlog.lock().unwrap());
+        let mut backlog = (quirk == Quirk::Backlog && path == ["_mget"] && list(&first["ids"]).len() > 1)
+            .then(|| self.backlog.lock().unwrap());
         let answer = self.read(&path, query, first, cut_off, dice);
         for body in backlog.iter_mut().flat_map(|backlog| backlog.drain(..)) {
             self.write(&bulk(&body), true, false);
