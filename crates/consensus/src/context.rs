@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use epochal_compat::ClusterVersion;
@@ -100,6 +100,8 @@ pub struct Context {
     /// The peers that the last recovery found at their successors' addresses, as their seeds lead to machines that were replaced.
     pub successors: watch::Sender<BTreeMap<usize, Address>>,
     pub is_disk_stalled: Arc<AtomicBool>,
+    /// The last Raft term in which this replica has led.
+    pub led_in: Arc<AtomicU64>,
     pub must_step_down: Arc<AtomicBool>,
     pub may_found: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.

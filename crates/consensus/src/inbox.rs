@@ -18,7 +18,7 @@ use crate::wire::{Collect, Envelope, Fence, Knock, Report, Survey};
 pub type Proposer<S> = oneshot::Sender<Result<<S as StateMachine>::Output, ProposeError>>;
 
 pub enum Event<S: StateMachine> {
-    Propose { command: Bytes, reply: Proposer<S> },
+    Propose { command: Bytes, term: Option<u64>, reply: Proposer<S> },
     Deliver(Envelope),
     Fence(Fence, oneshot::Sender<()>),
     Survey(Survey, oneshot::Sender<Report>),

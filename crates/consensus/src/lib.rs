@@ -45,7 +45,7 @@ pub use tuning::VACATE_AFTER;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Rpc};
@@ -67,6 +67,7 @@ pub struct Consensus<S: StateMachine> {
     holders: watch::Receiver<Holders>,
     successors: watch::Receiver<BTreeMap<usize, Address>>,
     is_disk_stalled: Arc<AtomicBool>,
+    led_in: Arc<AtomicU64>,
     must_step_down: Arc<AtomicBool>,
     may_found: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
@@ -98,6 +99,7 @@ impl<S: StateMachine> Consensus<S> {
             seating: Default::default(),
             successors: Default::default(),
             is_disk_stalled: Arc::default(),
+            led_in: Arc::default(),
             must_step_down: Arc::default(),
             is_admitted: Default::default(),
             has_absent_returned: Default::default(),
@@ -111,6 +113,7 @@ impl<S: StateMachine> Consensus<S> {
         let seating = context.seating.subscribe();
         let successors = context.successors.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
+        let led_in = context.led_in.clone();
         let must_step_down = context.must_step_down.clone();
         let may_found = context.may_found.clone();
         let is_admitted = context.is_admitted.clone();
@@ -125,6 +128,7 @@ impl<S: StateMachine> Consensus<S> {
             holders,
             successors,
             is_disk_stalled,
+            led_in,
             must_step_down,
             may_found,
             is_admitted,
@@ -148,9 +152,24 @@ impl<S: StateMachine> Consensus<S> {
         &self,
         command: S::Command,
     ) -> impl Future<Output = Result<S::Output, ProposeError>> + Send + 'static + use<S> {
+        self.propose_in(None, command)
+    }
+
+    /// The same, but given a [term](Self::led_in), it enters the log in no other. So it follows nothing that another leader has
+    /// taken since the term was asked for, however long the caller was held up.
+    pub fn propose_in(
+        &self,
+        term: Option<u64>,
+        command: S::Command,
+    ) -> impl Future<Output = Result<S::Output, ProposeError>> + Send + 'static + use<S> {
         let (reply, outcome) = oneshot::channel();
-        let _ = self.events.send(Event::Propose { command: image::encode(&command), reply });
+        let _ = self.events.send(Event::Propose { command: image::encode(&command), term, reply });
         async move { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
+    }
+
+    /// The last Raft term in which this replica has led.
+    pub fn led_in(&self) -> u64 {
+        self.led_in.load(SeqCst)
     }
 
     /// Watches what the replica is doing.
@@ -221,6 +240,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             holders: self.holders.clone(),
             successors: self.successors.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
+            led_in: self.led_in.clone(),
             must_step_down: self.must_step_down.clone(),
             may_found: self.may_found.clone(),
             is_admitted: self.is_admitted.clone(),

@@ -172,7 +172,10 @@ impl<'a, S: StateMachine> Replica<'a, S> {
 
     fn handle(&mut self, event: Event<S>) -> io::Result<()> {
         match event {
-            Event::Propose { command, reply } => self.propose(command, reply),
+            Event::Propose { term: Some(term), reply, .. } if term != self.node.raft.term => {
+                let _ = reply.send(Err(ProposeError::NotLeader));
+            }
+            Event::Propose { command, reply, .. } => self.propose(command, reply),
             Event::Deliver(envelope) => self.deliver(&envelope),
             Event::Fence(fence, reply) => {
                 self.forget(fence.from);
@@ -352,7 +355,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         }
         self.apply()?;
 
-        if !self.is_leader() {
+        if self.is_leader() {
+            self.context.led_in.store(self.node.raft.term, std::sync::atomic::Ordering::SeqCst);
+        } else {
             self.applier.abandon_proposers();
         }
         let leader = peer_of(self.node.raft.leader_id);

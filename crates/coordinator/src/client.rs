@@ -8,13 +8,14 @@ mod histories;
 mod namesakes;
 mod seats;
 
+use crate::lifetime::{Allowed, Lifetimes};
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, SpaceReport};
 use crate::tuning::client::{
     CALM_RETRY, EAGER_ATTEMPTS, HEDGE, HEDGE_FOR_A_BYTE, MAX_HEDGE_FOR_SIZE, RENEWAL_TIMEOUT, RETRY,
 };
-use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Verdict, majority};
+use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sender, Verdict, majority};
 use crate::{JobId, JobInfo, JobRequest, Provenance};
 use epochal_compat::{Since, Supported};
 use epochal_model::{Epoch, IdempotencyKey, Index, IndexId, Member, NodeId, Order};
@@ -57,6 +58,7 @@ pub struct Client {
     pause: Mutex<Pause>,
     following: Mutex<following::Following>,
     process: Mutex<Process>,
+    lifetimes: Mutex<Lifetimes>,
     /// The last time of day on which most members' clocks agreed, and when that was.
     agreed_time: Mutex<Option<(i64, Instant)>>,
     /// When the first [check-in](Self::check_in) began that no majority has answered.
@@ -78,7 +80,7 @@ pub enum Unanswered {
     NeverSealed,
     /// The same, for a [second try](crate::Batch::second_try) or a bulk beyond its ration, which would be taken after this time.
     PutOff(Duration),
-    /// An attempt may have been sealed, or may yet be.
+    /// An attempt may have been sealed. Before cluster version 11, or for anything but a proposal, one may also yet be.
     Unknown,
 }
 
@@ -102,6 +104,7 @@ impl Client {
             pause,
             following: Mutex::default(),
             process: Mutex::default(),
+            lifetimes: Mutex::default(),
             agreed_time: Mutex::default(),
             unheard_since: Mutex::default(),
         })
@@ -503,21 +506,32 @@ impl Client {
 
     /// Has a proposal judged, asking as often as it takes.
     pub async fn propose(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
-        // The leader may be of the older build.
-        self.have_judged(Operation::Proposal(proposal), deadline).await
+        self.propose_for(Sender::AnyClient, proposal, || Allowed::until(deadline)).await
     }
 
-    /// The same for a batch of reissues, or of a restore or a live reindex. Unlike a client's edits, it does not have a load slowed for its sake.
-    pub async fn propose_for_cluster(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
-        self.have_judged(Operation::Reissues(proposal), deadline).await
-    }
-
-    async fn have_judged(&self, proposal: Operation, deadline: Instant) -> Result<Verdict, Unanswered> {
-        match self.ask_leader(proposal, deadline).await? {
+    /// The same for a batch. The cluster's own, of reissues or of a restore or a live reindex, do not have a load slowed for their sake.
+    /// `allowed` is asked for each attempt.
+    pub async fn propose_for(
+        &self,
+        sender: Sender,
+        proposal: Proposal,
+        allowed: impl Fn() -> Allowed,
+    ) -> Result<Verdict, Unanswered> {
+        let operation = match sender {
+            Sender::AnyClient => Operation::Proposal(proposal),
+            Sender::Cluster => Operation::Reissues(proposal),
+        };
+        match self.ask_leader_within(operation, allowed).await? {
             (Answer::Verdict(Verdict::Expired), Unanswered::Unknown) => Err(Unanswered::Unknown),
             (Answer::Verdict(verdict), _) => Ok(verdict),
             _ => Err(Unanswered::Unknown),
         }
+    }
+
+    /// For a process that is to stop. Gives a moment after which none of its proposals is sealed, whether sent by now or later.
+    /// That is `by`, unless a copy that is on its way lives for longer: for five seconds at most, if it is not large.
+    pub fn end_proposals(&self, by: Instant) -> Instant {
+        self.lifetimes.lock().end_all(by)
     }
 
     /// Keeps a pin open for at least this long from now, and tells whether it was still open.
@@ -541,10 +555,21 @@ impl Client {
 
     /// The first real answer, and what is known about the other attempts.
     async fn ask_leader(&self, operation: Operation, deadline: Instant) -> Result<(Answer, Unanswered), Unanswered> {
+        self.ask_leader_within(operation, || Allowed::until(deadline)).await
+    }
+
+    /// It gives up on an attempt that may be sealed only once that is [dead](crate::lifetime).
+    async fn ask_leader_within(
+        &self,
+        operation: Operation,
+        allow: impl Fn() -> Allowed,
+    ) -> Result<(Answer, Unanswered), Unanswered> {
+        let is_proposal = matches!(operation, Operation::Proposal(_) | Operation::Reissues(_));
+        let bound = |moment| if is_proposal { self.lifetimes.lock().bound(moment) } else { moment };
         if !self.is_admitted() && !matches!(operation, Operation::Registration(_)) {
-            timeout_at(deadline, self.until_admitted()).await.map_err(|_| Unanswered::NeverSealed)?;
+            timeout_at(allow().seal_by, self.until_admitted()).await.map_err(|_| Unanswered::NeverSealed)?;
         }
-        let request = LeaderRequest { operation, forwarded: None };
+        let mut request = LeaderRequest::of(operation);
         let large = request.bytes_if_large();
         let for_size =
             large.map_or(Duration::ZERO, |bytes| HEDGE_FOR_A_BYTE.mul_f64(bytes as f64).min(MAX_HEDGE_FOR_SIZE));
@@ -554,15 +579,34 @@ impl Client {
         let mut lost = false;
         let fate = |open: usize, lost| if lost || open > 0 { Unanswered::Unknown } else { Unanswered::NeverSealed };
         let mut member = self.responsive_from(self.leader.load(Relaxed));
+        // The last moment at which an attempt so far may be sealed.
+        let mut seal_by = Instant::now();
         for attempt in 0.. {
             let (hedge, retry) = if attempt < EAGER_ATTEMPTS { (HEDGE, RETRY) } else { (CALM_RETRY, CALM_RETRY) };
             let (hedge, retry) = (hedge + for_size, retry + for_size / 4);
-            calls.push(send(&self.rpc, &self.members[member], &request));
-            let mut next_attempt = deadline.min(Instant::now() + hedge + self.pause.lock().left);
+            let (now, allowed) = (Instant::now(), allow());
+            // After that, the attempts that are open can still tell what became of it.
+            let is_alive = now < bound(allowed.seal_by) || attempt == 0 && !is_proposal;
+            if is_alive {
+                seal_by = seal_by.max(allowed.seal_by);
+                let begin = || self.lifetimes.lock().begin(&allowed, large.is_some(), now);
+                request.lifetime = Since(is_proposal.then(begin).flatten());
+                calls.push(send(&self.rpc, &self.members[member], &request));
+            }
+            let last = bound(if is_alive { allowed.seal_by } else { allowed.deadline });
+            let mut next_attempt = last.min(now + hedge + self.pause.lock().left);
+            let mut next_member = member + 1;
             while let Ok(Some(reply)) = timeout_at(next_attempt, calls.next()).await {
                 if let Ok(LeaderReply { leader: Some(leader), pause_left, is_hasty: Since(is_hasty), .. }) = reply {
                     *self.pause.lock() = Pause { heard: Instant::now(), left: pause_left, is_hasty };
                     self.leader.store(leader, Relaxed);
+                }
+                // The leader may have turned it away only for want of this reading.
+                if let Ok(LeaderReply { reading: Since(Some(reading)), leader, .. }) = reply
+                    && self.lifetimes.lock().learn(reading, Instant::now()) > retry
+                    && let Some(leader) = leader.filter(|_| is_proposal)
+                {
+                    (next_attempt, next_member) = (Instant::now(), leader);
                 }
                 match reply.map(|reply| reply.answer) {
                     Ok(Answer::Unknown) | Err(rpc::Error::Lost(_)) => lost = true,
@@ -575,15 +619,21 @@ impl Client {
                 next_attempt = next_attempt.min(Instant::now() + retry);
             }
             // Earlier calls stay open while the next member is asked, and the first real answer wins.
-            if calls.is_empty() {
-                tokio::time::sleep_until(next_attempt).await;
-            } else {
+            if !calls.is_empty() {
                 self.rpc.suspect(&self.members[member]);
             }
-            if Instant::now() >= deadline {
+            let end = bound(match (calls.is_empty(), lost) {
+                (true, false) => allowed.seal_by,
+                (true, true) => seal_by.max(allowed.seal_by),
+                (false, _) => allowed.deadline,
+            });
+            if calls.is_empty() {
+                tokio::time::sleep_until(next_attempt.min(end)).await;
+            }
+            if Instant::now() >= end {
                 break;
             }
-            member = self.responsive_from(member + 1);
+            member = self.responsive_from(next_member);
         }
         Err(fate(calls.len(), lost))
     }

@@ -15,6 +15,7 @@ mod client;
 mod growth;
 mod job;
 mod leftovers;
+mod lifetime;
 mod messages;
 mod packed;
 mod proposal;
@@ -38,6 +39,7 @@ pub use job::{
     NewJob, RunId, Switch,
 };
 pub use leftovers::{Leftover, leftovers_in};
+pub use lifetime::Allowed;
 pub use messages::{Headroom, History, MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,

@@ -1,5 +1,6 @@
 //! The requests that a member answers.
 
+use crate::lifetime::{Lifetime, Reading};
 use crate::packed::Packed;
 use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
@@ -52,9 +53,15 @@ pub(crate) struct LeaderRequest {
     /// The watermark of the member that passed it on, if one did. A leader that is cut off from the replicas has no
     /// other way to learn it, and would stop sealing.
     pub forwarded: Option<Epoch>,
+    /// That of a proposal.
+    pub lifetime: Since<11, Option<Lifetime>>,
 }
 
 impl LeaderRequest {
+    pub fn of(operation: Operation) -> LeaderRequest {
+        LeaderRequest { operation, forwarded: None, lifetime: Since(None) }
+    }
+
     /// About its size, if it is so large that heartbeats and rounds must not queue behind it.
     pub fn bytes_if_large(&self) -> Option<usize> {
         let Operation::Proposal(Proposal { intent, .. }) = &self.operation else { return None };
@@ -85,6 +92,8 @@ pub(crate) struct LeaderReply {
     pub pause_left: Duration,
     /// Whether it is in [haste](crate::Client::is_hasty).
     pub is_hasty: Since<8, bool>,
+    /// The clock of the member that has answered. One that passes a reply on leaves it.
+    pub reading: Since<11, Option<Reading>>,
 }
 
 #[derive(Serialize, Deserialize)]

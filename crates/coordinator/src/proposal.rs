@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::{ops::Range, sync::Arc, time::Duration};
 
-/// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long.
+/// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long. Its copies [die](crate::Allowed) sooner.
 pub const PROPOSAL_TTL: Duration = Duration::from_secs(30);
 
 /// The hidden index in which partitions keep the results of requests that have an idempotency key.
@@ -259,6 +259,9 @@ pub struct Batch {
     pub growth: Since<9, Option<Box<Growth>>>,
     /// Stands for them in this and all of their later batches, even if those bring no field.
     pub contestant: Since<9, Option<u128>>,
+    /// The requests that the leader has withdrawn, since their time was up, ascending. Each gets a [`Repeat::Refused`] of the kind
+    /// [`TimedOut`](epochal_model::ErrorKind::TimedOut).
+    pub late: Since<11, Vec<u32>>,
 }
 
 /// Who wants a write. Neither waits for what the other has cost.
@@ -342,12 +345,12 @@ pub enum Outcome {
     Overtaken(Epoch),
 }
 
-/// Why a request with an idempotency key was left out.
+/// Why a request was left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Repeat {
     /// The same request was applied in this epoch, and its results are kept for this application.
     Of(Epoch, Since<8, Application>),
-    /// The key cannot be used.
+    /// The key cannot be used, or the request is [late](Batch::late).
     Refused(Error),
 }
 

@@ -151,6 +151,7 @@ impl Gateway {
             ids_made: AtomicU64::new(0),
         });
         let gateway = Gateway(shared, None, None, None, replication::Caller::Client);
+        gateway.0.watermarks.report_to(&gateway.0.admission);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.at_present().tend_hot_terms()).detach();
         host.spawn(stalls::watch(gateway.0.clone())).detach();
@@ -166,10 +167,22 @@ impl Gateway {
 
     /// Refuses a request if the cluster is overloaded, or has refused this node. It is cheap, and meant to be asked before anything else is done.
     pub fn admit(&self, work: Work) -> Result<(), Error> {
+        self.admit_within(work, Duration::MAX)
+    }
+
+    /// The same for one that has only so much time.
+    pub fn admit_within(&self, work: Work, time: Duration) -> Result<(), Error> {
         if let Some(reason) = self.0.coordinator.refusal() {
             return Err(ErrorKind::Unavailable.because(format!("the cluster has not let this node in: {reason}")));
         }
-        self.0.admission.admit(work)
+        self.0.admission.admit(work, time)
+    }
+
+    /// For a gateway that is to stop. From the moment that this gives, any request may be dropped and said to have an unknown outcome,
+    /// since none of this process's proposals is sealed after it. That is `by`, unless one that is on its way lives for longer: for five
+    /// seconds at most, if it is no large definition. What a call itself returns needs no such care.
+    pub fn end_proposals(&self, by: Instant) -> Instant {
+        self.0.coordinator.end_proposals(by)
     }
 
     /// The node's memory budget, in bytes.

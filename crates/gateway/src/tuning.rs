@@ -22,10 +22,38 @@ pub mod backlog {
     pub const SHORT_RUN: u32 = 3;
     pub const MAX_WORK: Duration = Duration::from_secs(1);
     pub const SURGING: f64 = 1.25;
+    /// In an overload, a write is let in only if it would take no more than this of its time, since some take longer than the mean.
+    pub const PART_OF_A_TIMEOUT: f64 = 0.6;
     pub const RATE_MEMORY: Duration = Duration::from_secs(1);
     pub const RECOVERY: Duration = Duration::from_secs(1);
-    /// So few requests at a gateway are never an overload, however slow they are.
-    pub const MIN_LIMIT: usize = 64;
+}
+
+/// How many requests are no overload, however slow they are. See journal/bugs/v11-l3-many-gateways-let-in-too-much.md.
+pub mod share {
+    use std::time::Duration;
+
+    /// While the watermark is prompt, the gateways share so many of each kind, within these bounds for each.
+    pub const OF_A_CLUSTER: f64 = 1024.0;
+    pub const MOST: f64 = 64.0;
+    pub const USUAL_LEAST: f64 = 8.0;
+    /// While it is late, that falls to these for the whole cluster.
+    pub const LEAST_READS: f64 = 64.0;
+    pub const LEAST_WRITES: f64 = 192.0;
+    /// It is late if a sealed epoch takes so long to be visible, or if it stands for longer than in an idle cluster.
+    pub const LATE: Duration = Duration::from_millis(500);
+    pub const SILENT: Duration = Duration::from_millis(1600);
+    /// A share falls by about half in the one time, and doubles in about the other.
+    pub const HALVING: Duration = Duration::from_millis(700);
+    pub const DOUBLING: Duration = Duration::from_secs(5);
+}
+
+/// How much time a write must have left to be sealed.
+pub mod margin {
+    /// So many times the longest that answering has taken in so many epochs, leaving out as many as a stall holds up.
+    pub const FACTOR: f64 = 1.25;
+    pub const EPOCHS: usize = 10;
+    pub const OUTLIERS: usize = 3;
+    pub const LEAST: std::time::Duration = std::time::Duration::from_millis(100);
 }
 
 /// When writes that miss their target are let in all the same. See journal/overload/refusing-only-where-it-helps.md.

@@ -332,7 +332,7 @@ impl Server {
         } else {
             epochal_api::request::check_from_version_10(conditions, &self.gateway, &head.headers, deadline).await?;
         }
-        work.map_or(Ok(()), |work| self.gateway.admit(work))?;
+        work.map_or(Ok(()), |work| self.gateway.admit_within(work, deadline.left()))?;
         let mut params = params?;
         *pretty = params.flag("pretty")?.unwrap_or(false);
         let filter = params.take("filter_path").as_deref().map(FilterPath::parse).transpose()?;

@@ -221,6 +221,8 @@ pub(crate) struct Observer {
     world: World,
     cluster_version: Arc<Mutex<Option<ClusterVersion>>>,
     committed: Arc<Mutex<CommittedLog>>,
+    /// When the cluster reached the version from which a proposal dies with its request.
+    pub has_lifetimes_from: Arc<Mutex<Option<std::time::Duration>>>,
     pub reissues: Arc<Mutex<Reissues>>,
     pub seals: Arc<Mutex<Seals>>,
     /// For each overdue step, the addresses of the node that sent it and of the one that was silent.
@@ -236,6 +238,7 @@ impl Observer {
             world: world.clone(),
             cluster_version: Arc::default(),
             committed: Arc::default(),
+            has_lifetimes_from: Arc::default(),
             reissues: Arc::default(),
             seals: Arc::default(),
             overdue_steps: Arc::default(),
@@ -286,6 +289,9 @@ impl Observer {
             let written = take_newest_written();
             assert!(known.is_none_or(|known| written <= known), "version {written} was written before its time");
             *known = Some(version);
+            if version >= ClusterVersion::V11 {
+                self.has_lifetimes_from.lock().get_or_insert(self.world.elapsed());
+            }
         }
     }
 

@@ -205,3 +205,19 @@ fn a_gateway_refuses_no_read_once_a_majority_is_back() {
         });
     }
 }
+
+#[test]
+fn a_gateway_answers_no_read_as_stale_once_a_majority_is_back() {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let (gateway, absent) = (0, [4, 7]);
+            simulation.client().read(gateway).await.unwrap();
+            sleep(SECOND).await;
+            let outage = cluster.impose(&absent, &[Frozen]);
+            sleep(3 * SECOND).await;
+            assert!(simulation.client().read_in_session(gateway).await.unwrap().stale);
+            cluster.lift(outage);
+            assert!(!simulation.client().read_in_session(gateway).await.unwrap().stale);
+        });
+    }
+}

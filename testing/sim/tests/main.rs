@@ -8,6 +8,7 @@ mod covering;
 mod damage;
 mod fairness;
 mod full_disks;
+mod goodput;
 mod identity;
 mod instalments;
 mod keys;
@@ -35,6 +36,7 @@ mod tail;
 mod timeouts;
 mod traps;
 mod typos;
+mod unknown_outcomes;
 mod upgrades;
 mod waves;
 

@@ -8,6 +8,7 @@
 //! | `vetting` | With all of those together, and the disks of copies, no member gives up a committed entry. |
 //! | `copying` | No process works with one of a copy of its cluster, whatever an address on record leads to. |
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
+//! | `lifetimes` | A write that was given up never takes effect after a later one, whatever is held up and whoever leads. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
 //! | `instalments` | Each item of a bulk in instalments is applied once, in the index that its name first led to, or is refused. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
@@ -38,6 +39,7 @@ mod copying;
 mod freshness;
 mod instalments;
 mod keys;
+mod lifetimes;
 mod log;
 mod moving;
 mod promotion;

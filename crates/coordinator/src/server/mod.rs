@@ -33,11 +33,12 @@ mod watchdog;
 pub use sealer::MAX_EPOCHS_UNDER_WAY;
 
 use crate::catalog::Abridger;
+use crate::lifetime::Lifetime;
 use crate::messages::*;
 use crate::packed::Packed;
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
-use crate::{Incarnation, Roster, Seat};
+use crate::{Incarnation, Roster, Seat, Sender};
 use carried::Carried;
 use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Seating, Standing};
@@ -203,18 +204,19 @@ impl Coordinator {
     }
 
     /// Carries a request out if this member leads, and otherwise passes it on to the leader, but only once.
-    async fn serve_or_forward(self: Arc<Self>, LeaderRequest { operation, forwarded }: LeaderRequest) -> LeaderReply {
+    async fn serve_or_forward(self: Arc<Self>, request: LeaderRequest) -> LeaderReply {
+        let LeaderRequest { operation, forwarded, lifetime } = request;
         if let Some(watermark) = forwarded {
             self.ledger.raise_watermark(watermark);
         }
         let answer = match (self.leader(), operation) {
             // Only old logs have an order that names no roster. One that was held up could undo a later order.
             (_, Operation::Change(Change::Order(_))) => Answer::NotTaken,
-            (Some(leader), operation) if leader == self.me => self.grant(operation).await,
+            (Some(leader), operation) if leader == self.me => self.grant(operation, lifetime.0).await,
             (Some(leader), operation) if forwarded.is_none() => {
                 let progress = *self.ledger.progress.borrow();
                 let forwarded = Some(if progress.remembers_all() { progress.watermark } else { Epoch(0) });
-                let request = LeaderRequest { operation, forwarded };
+                let request = LeaderRequest { operation, forwarded, lifetime };
                 let send = if request.bytes_if_large().is_some() { Rpc::upload } else { Rpc::call };
                 match send(&self.rpc, &self.members[leader], &request).await {
                     Ok(reply) => return LeaderReply { leader: self.leader(), ..reply },
@@ -225,13 +227,13 @@ impl Coordinator {
             _ => Answer::NotTaken,
         };
         let (pause_left, is_hasty) = (self.sealer.pause_left(), Since(self.sealer.is_hasty()));
-        LeaderReply { answer, leader: self.leader(), pause_left, is_hasty }
+        LeaderReply { answer, leader: self.leader(), pause_left, is_hasty, reading: Since(self.sealer.reading()) }
     }
 
-    async fn grant(&self, operation: Operation) -> Answer {
+    async fn grant(&self, operation: Operation, lifetime: Option<Lifetime>) -> Answer {
         let command = match operation {
-            Operation::Proposal(proposal) => return self.sealer.submit(proposal, crate::Sender::AnyClient).await,
-            Operation::Reissues(proposal) => return self.sealer.submit(proposal, crate::Sender::Cluster).await,
+            Operation::Proposal(proposal) => return self.sealer.submit(proposal, lifetime, Sender::AnyClient).await,
+            Operation::Reissues(proposal) => return self.sealer.submit(proposal, lifetime, Sender::Cluster).await,
             Operation::Registration(registration) => return self.register(registration).await,
             Operation::RenewStamp(incarnation) => Command::RenewStamp(incarnation, self.host.random()),
             Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),

@@ -201,7 +201,7 @@ impl Coordinator {
 
     async fn pass_renewals_on(&self) {
         let pass_on = async |(pin, promised @ (keep_alive, _))| {
-            let request = LeaderRequest { operation: Operation::Renewal(pin, keep_alive), forwarded: None };
+            let request = LeaderRequest::of(Operation::Renewal(pin, keep_alive));
             // This member may be the one that cannot reach the leader, so it asks them all.
             let replies = self.members.iter().map(|member| timeout(TIMEOUT, self.rpc.call(member, &request)));
             let is_recorded = |reply| matches!(reply, Ok(Ok(LeaderReply { answer: Answer::Renewed(_), .. })));

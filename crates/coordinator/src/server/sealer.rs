@@ -7,6 +7,7 @@ use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use super::precedence::{Dependent, Precedence};
 use super::regulars::Regulars;
+use crate::lifetime::{Ends, Lifetime, Reading};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::{MAX_TRANSIT, MAX_WAIT_FOR_REGULARS};
@@ -64,7 +65,15 @@ struct Waiting {
     proposal: Proposal,
     price: Price,
     since: Duration,
+    /// `None` only before cluster version 11.
+    ends: Option<Ends>,
     answer: oneshot::Sender<Answer>,
+}
+
+impl Waiting {
+    fn is_dead(&self, version: ClusterVersion, now: Duration) -> bool {
+        self.ends.as_ref().map_or(version >= ClusterVersion::V11, |ends| now >= ends.whole)
+    }
 }
 
 impl Sealer {
@@ -89,17 +98,31 @@ impl Sealer {
         sealer
     }
 
-    pub async fn submit(&self, proposal: Proposal, sender: Sender) -> Answer {
-        if let Some(wait) = self.accounts.lock().debt(&proposal, self.host.now()) {
-            return Answer::PutOff(wait);
-        }
-        if let Some(wait) = self.ration(&proposal) {
-            return Answer::PutOff(wait);
-        }
+    /// What senders measure [lifetimes](crate::lifetime) by.
+    pub fn reading(&self) -> Option<Reading> {
+        (self.version() >= ClusterVersion::V11).then(|| Reading { clock: self.era, shown: self.host.now() })
+    }
+
+    fn version(&self) -> ClusterVersion {
+        self.ledger.state.lock().roster.cluster_version
+    }
+
+    pub async fn submit(&self, proposal: Proposal, lifetime: Option<Lifetime>, sender: Sender) -> Answer {
         let (answer, answered) = oneshot::channel();
-        let price = Price::of(&proposal);
-        self.accounts.lock().note_arrival(&proposal, price, sender, self.host.now());
-        self.queue.lock().push_back(Waiting { proposal, price, since: self.host.now(), answer });
+        let (since, ends) = (self.host.now(), lifetime.and_then(|it| it.by(self.era)));
+        let waiting = Waiting { price: Price::of(&proposal), proposal, since, ends, answer };
+        if waiting.is_dead(self.version(), since) {
+            return Answer::NotTaken;
+        }
+        let Waiting { proposal, price, .. } = &waiting;
+        if let Some(wait) = self.accounts.lock().debt(proposal, since) {
+            return Answer::PutOff(wait);
+        }
+        if let Some(wait) = self.ration(proposal) {
+            return Answer::PutOff(wait);
+        }
+        self.accounts.lock().note_arrival(proposal, *price, sender, since);
+        self.queue.lock().push_back(waiting);
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
     }
@@ -146,7 +169,7 @@ impl Sealer {
 
             // Only the leader seals, and with nothing to seal, only often enough to keep log time moving.
             let leading = *standing.borrow() == Standing::Leading && ledger.state.lock().roster.layout.is_some();
-            self.hand_back(|waiting| !leading || now > waiting.since + MAX_QUEUEING);
+            hand_back(&mut self.queue.lock(), |waiting| !leading || now > waiting.since + MAX_QUEUEING);
             if !leading {
                 last_seal = now;
             }
@@ -167,13 +190,18 @@ impl Sealer {
             };
             let Ok(Ok(permit)) = timeout(POLL, room).await else { continue };
 
-            let now = self.host.now();
             let under_way = progress.borrow().epochs_under_way();
             let catalog = ledger.state.lock().catalog.clone();
-            let (waiting, spent) = {
+            let version = self.version();
+            // Lifetimes are judged after the term is known and the queue is closed. So what is alive then follows nothing that was
+            // sent after its end, neither in this epoch nor under another leader, wherever this task is held up.
+            let term = consensus.led_in();
+            let (now, (waiting, spent)) = {
+                let mut queue = self.queue.lock();
+                let now = self.host.now();
+                hand_back(&mut queue, |waiting| waiting.is_dead(version, now));
                 let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 self.contests.lock().forget_expired(now);
-                let mut queue = self.queue.lock();
                 let is_fenced = |it: &Proposal| {
                     must_give_way(it)
                         || self.holds.lock().holds_back(it, &catalog, now)
@@ -181,7 +209,7 @@ impl Sealer {
                         || self.accounts.lock().debt(it, now).is_some()
                 };
                 let room = (load.room(under_way), cluster_size);
-                take_one_epoch(&mut queue, is_fenced, |it| self.accounts.lock().spend(it, &catalog, room, now))
+                (now, take_one_epoch(&mut queue, is_fenced, |it| self.accounts.lock().spend(it, &catalog, room, now)))
             };
             if waiting.is_empty() && !is_due(now) {
                 drop(permit);
@@ -196,8 +224,11 @@ impl Sealer {
             expiry = *self.expiry.lock();
 
             // An upgrade may have been finished while these were gathered, and their senders may know of it.
-            let in_force = ledger.state.lock().roster.cluster_version;
-            let fitted = waiting.into_iter().map(|it| (super::version_gate::fit(it.proposal, in_force), it.answer));
+            let in_force = self.version();
+            let fitted = waiting.into_iter().map(|Waiting { mut proposal, ends, answer, .. }| {
+                ends.inspect(|ends| ends.leave_out_late(&mut proposal, now));
+                (super::version_gate::fit(proposal, in_force), answer)
+            });
             let (proposals, answers): (Vec<_>, Vec<_>) = fitted.unzip();
             self.holds.lock().observe(&proposals, now);
             let is_holding = !self.holds.lock().is_empty();
@@ -219,7 +250,7 @@ impl Sealer {
                 Seal { elapsed, horizon: horizon.epoch, proposals, expiry: Since(expiry), era, ..Seal::default() };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.
-            let committed = consensus.propose(Command::Seal(seal));
+            let committed = consensus.propose_in(Some(term), Command::Seal(seal));
             let sealer = self.clone();
             let progress = progress.clone();
             let ledger = ledger.clone();
@@ -309,12 +340,13 @@ impl Sealer {
             self.arrived.notified().await;
         }
     }
+}
 
-    fn hand_back(&self, overdue: impl Fn(&Waiting) -> bool) {
-        let mut queue = self.queue.lock();
-        let count = queue.iter().take_while(|waiting| overdue(waiting)).count();
-        for waiting in queue.drain(..count) {
-            let _ = waiting.answer.send(Answer::NotTaken);
+fn hand_back(queue: &mut VecDeque<Waiting>, is_overdue: impl Fn(&Waiting) -> bool) {
+    for _ in 0..if queue.iter().any(&is_overdue) { queue.len() } else { 0 } {
+        match queue.pop_front() {
+            Some(waiting) if is_overdue(&waiting) => drop(waiting.answer.send(Answer::NotTaken)),
+            kept => queue.extend(kept),
         }
     }
 }
@@ -399,7 +431,13 @@ fn a_mapping_changes_before_the_batches_of_its_epoch_are_judged() {
     let write = || Intent::Write(Default::default());
     let waiting = |(intent, number)| {
         let proposal = Proposal::new(crate::ProposalId { gateway: 0, number }, Default::default(), intent);
-        Waiting { price: Price::of(&proposal), proposal, since: Duration::ZERO, answer: oneshot::channel().0 }
+        Waiting {
+            price: Price::of(&proposal),
+            proposal,
+            since: Duration::ZERO,
+            ends: None,
+            answer: oneshot::channel().0,
+        }
     };
     let mut queue =
         [write(), write(), Intent::Remap(target, Default::default())].into_iter().zip(0..).map(waiting).collect();

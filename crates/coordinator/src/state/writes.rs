@@ -35,9 +35,10 @@ impl State {
 
         // A request whose key is taken stays in the slices, and the partitions are told to skip it.
         let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.claim_key(key)?)));
-        let repeats: Vec<(u32, Repeat)> = repeats.collect();
+        let mut repeats: Vec<(u32, Repeat)> = repeats.collect();
         let mut skipped = batch.withdrawn;
         skipped.extend(repeats.iter().map(|(request, _)| request));
+        repeats.extend(batch.late.0.iter().map(|&request| (request, Repeat::Refused(Error::timed_out()))));
         let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);

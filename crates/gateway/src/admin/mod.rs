@@ -434,7 +434,9 @@ impl Shared {
 }
 
 pub(crate) fn not_sealed() -> Error {
-    ErrorKind::Unavailable.because("not applied: the coordinator has no leader, or a replica set has no majority")
+    ErrorKind::Unavailable.because(
+        "not applied: the coordinator has no leader, or a replica set has no majority, or the [timeout] was too short",
+    )
 }
 
 pub(crate) fn outcome_unknown() -> Error {

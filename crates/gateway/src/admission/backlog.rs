@@ -3,27 +3,30 @@
 //! By Little's law, the requests in hand divided by the rate at which they finish is how long each takes. So the
 //! *limit* is what finishes within a target time. Every stall exceeds it, and that is no reason to refuse anything.
 //! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
-//! draining, or sooner if it [may surge](Backlog::may_surge) and does. One of reads that stays [`MILD`] has five seconds.
-//! From then on, whatever would exceed the limit is refused, until a second passes without that.
+//! draining, or sooner if it [may surge](Backlog::may_surge) and does, or if the watermark is late. One of reads that stays [`MILD`] has five seconds.
+//! Only what is answered in time counts as finished, but a write that is not still shows [that work gets done](Backlog::lapse). No limit is below the gateway's [`Share`].
+//! From then on, whatever would exceed the limit is refused, as is a write that would not finish within its own timeout, until a second passes without that.
 //!
 //! A read's refusal counts for that only while the backlog is at least half full on average. Clients leave a gateway that refuses them, and
 //! all go to the next. Their bursts would otherwise keep every gateway refusing for ever, though each is idle most of the time.
 //! The limit for writes is half a second's worth, which has room for such bursts. It is raised where refusing them [does not help](super::patience).
 
 use crate::admission::patience::{Patience, Span, Standing};
+use crate::admission::share::Share;
 use crate::tuning::backlog::{
-    DRAINING, MAX_WORK, MILD, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
+    DRAINING, MAX_WORK, MILD, PART_OF_A_TIMEOUT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
 };
+use crate::tuning::share::{LEAST_READS, LEAST_WRITES};
+use epochal_model::Epoch;
 use std::time::Duration;
-
-/// But hundreds of gateways with that many each are seconds of work. So they share this many, down to a few each.
-const MIN_LIMIT_OF_A_CLUSTER: usize = 1024;
-const MIN_SHARE: usize = 8;
 
 pub(crate) struct Backlog {
     target: Duration,
     may_surge: bool,
-    min_limit: usize,
+    share: Share,
+    is_watermark_late: bool,
+    /// The newest that a write which ran out of time has taken for progress.
+    last_epoch: Epoch,
     in_hand: usize,
     /// Over time, up to when it was last worked out.
     mean_in_hand: (f64, Duration),
@@ -55,7 +58,9 @@ impl Backlog {
         Backlog {
             target,
             may_surge: false,
-            min_limit: MIN_LIMIT,
+            share: Share::new(LEAST_READS, now),
+            is_watermark_late: false,
+            last_epoch: Epoch(0),
             in_hand: 0,
             mean_in_hand: (0.0, now),
             finished_per_second: 0.0,
@@ -72,12 +77,18 @@ impl Backlog {
     /// For writes, which finish an epoch at a time and so are slow to give proof. Reads grow like that while writes
     /// catch up after a stall.
     pub fn may_surge(self) -> Backlog {
-        Backlog { may_surge: true, ..self }
+        Backlog { may_surge: true, share: Share::new(LEAST_WRITES, self.period.began), ..self }
     }
 
     /// Takes note of how many gateways the cluster has.
     pub fn share_among(&mut self, gateways: usize) {
-        self.min_limit = (MIN_LIMIT_OF_A_CLUSTER / gateways.max(1)).clamp(MIN_SHARE, MIN_LIMIT);
+        self.share.divide_among(gateways);
+    }
+
+    /// Takes note of whether the watermark is late.
+    pub fn steer(&mut self, is_late: bool, now: Duration) {
+        self.is_watermark_late = is_late;
+        self.share.steer(is_late && self.is_shedding(now), now);
     }
 
     pub fn in_hand(&self) -> usize {
@@ -100,9 +111,22 @@ impl Backlog {
 
     /// Whether a request that arrives now is one too many.
     pub fn refuses(&mut self, now: Duration) -> bool {
+        self.refuses_within(Duration::MAX, now)
+    }
+
+    /// The same for one that has only so much time.
+    pub fn refuses_within(&mut self, time: Duration, now: Duration) -> bool {
         self.average(now);
-        let refuses = self.is_shedding(now) && self.in_hand >= self.limit();
-        if refuses && (self.may_surge || 2.0 * self.mean_in_hand.0 >= self.limit() as f64) {
+        if !self.is_shedding(now) {
+            return false;
+        }
+        let room = self.patience.room(self.target);
+        let (limit, mean) =
+            (self.exact_limit_for(room.min(time.min(2 * room).mul_f64(PART_OF_A_TIMEOUT))), self.mean_in_hand.0);
+        // A limit below one is kept on average.
+        let refuses = if limit < 1.0 { self.in_hand > 0 || mean > limit } else { self.in_hand >= limit as usize };
+        let is_half_full = 2.0 * mean >= limit;
+        if refuses && (self.may_surge || is_half_full) || is_half_full && self.is_watermark_late {
             self.shedding_until = now + RECOVERY;
         }
         refuses
@@ -124,6 +148,16 @@ impl Backlog {
     pub fn leave(&mut self) {
         self.in_hand -= 1;
         self.period.min_in_hand = self.period.min_in_hand.min(self.in_hand);
+    }
+
+    /// A write has run out of time. If there are new epochs all the same, that was no stall, and it has waited for others.
+    pub fn lapse(&mut self, epoch: Epoch, now: Duration) {
+        self.average(now);
+        self.leave();
+        if epoch > self.last_epoch && now >= self.period.began + PERIOD {
+            self.last_epoch = epoch;
+            self.see_progress(now);
+        }
     }
 
     pub fn finish(&mut self, now: Duration) {
@@ -157,7 +191,9 @@ impl Backlog {
         self.standing = if period.min_in_hand > self.limit() { self.standing + 1 } else { 0 };
         if self.standing == 1 {
             self.first_look = period.min_in_hand;
-        } else if self.standing >= SHORT_RUN && self.is_surging(period.min_in_hand) {
+        } else if self.standing >= SHORT_RUN
+            && (self.is_surging(period.min_in_hand) || self.is_starving(period.min_in_hand))
+        {
             self.shedding_until = now + RECOVERY;
         }
         if self.standing > 0 && self.standing.is_multiple_of(RUN) {
@@ -172,7 +208,7 @@ impl Backlog {
 
     fn standing_in(&self, period: &Period, now: Duration) -> Standing {
         if self.is_shedding(now) && period.min_in_hand <= self.limit() {
-            if self.limit() == self.min_limit { Standing::HeldToTheLeast } else { Standing::Held }
+            if self.is_at_the_least() { Standing::HeldToTheLeast } else { Standing::Held }
         } else if self.is_shedding(now) || self.in_hand > self.limit_for(self.target) {
             Standing::Slow
         } else {
@@ -185,12 +221,25 @@ impl Backlog {
         self.may_surge && in_hand as f64 > max_in_hand.max(SURGING * self.first_look as f64)
     }
 
+    /// Whether hardly anything finishes, epochs included. Periods are then long, and a run of them would be too.
+    fn is_starving(&self, in_hand: usize) -> bool {
+        self.is_watermark_late && self.is_at_the_least() && in_hand as f64 > DRAINING * self.first_look as f64
+    }
+
+    fn is_at_the_least(&self) -> bool {
+        self.limit() <= self.limit_for(Duration::ZERO)
+    }
+
     fn limit(&self) -> usize {
         self.limit_for(self.patience.room(self.target))
     }
 
     fn limit_for(&self, time: Duration) -> usize {
-        self.min_limit.max((self.finished_per_second * time.as_secs_f64()) as usize)
+        (self.exact_limit_for(time) as usize).max(1)
+    }
+
+    fn exact_limit_for(&self, time: Duration) -> f64 {
+        self.share.requests().max(self.finished_per_second * time.as_secs_f64())
     }
 }
 

@@ -8,13 +8,15 @@
 mod backlog;
 mod patience;
 mod refusals;
+mod share;
 pub mod starts;
 pub mod turns;
 
 use crate::admission::backlog::Backlog;
 use crate::admission::refusals::Refusals;
+use crate::admission::share::Promptness;
 use epochal_coordinator::Roster;
-use epochal_model::{Error, ErrorKind, Quota};
+use epochal_model::{Epoch, Error, ErrorKind, Quota};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -55,6 +57,7 @@ pub(crate) struct Ticket {
 enum Outcome {
     Unfinished,
     Finished,
+    Lapsed(Epoch),
     RefusedByGroup { by_most: bool },
 }
 
@@ -74,9 +77,20 @@ impl Admission {
         }
     }
 
-    pub fn admit(&self, work: Work) -> Result<(), Error> {
+    /// Takes note of what a round has found.
+    pub fn observe_round(&self, watermark: Epoch, sealed: Epoch) {
+        self.door.lock().promptness.observe(watermark, sealed, self.host.now());
+    }
+
+    pub fn admit(&self, work: Work, time: Duration) -> Result<(), Error> {
         let mut door = self.door.lock();
-        if door.admits(work, self.host.now()) { Ok(()) } else { Err(overloaded()) }
+        if door.admits(work, time, self.host.now()) { Ok(()) } else { Err(overloaded()) }
+    }
+
+    /// The refusal for a write that has waited in vain, if that was behind too many others.
+    pub fn overload_of_writes(&self) -> Option<Error> {
+        let writes = &self.door.lock().writes;
+        (writes.is_standing() || writes.is_shedding(self.host.now())).then(overloaded)
     }
 
     /// How many such requests are in hand, and whether more are being refused.
@@ -129,6 +143,11 @@ impl Ticket {
         self.outcome = Outcome::RefusedByGroup { by_most };
     }
 
+    /// For a write that has run out of time, given the newest epoch that is known.
+    pub fn lapse(mut self, epoch: Epoch) {
+        self.outcome = Outcome::Lapsed(epoch);
+    }
+
     /// Counts the request as work that got done, unless a group refused it.
     pub fn finish(mut self) {
         if self.outcome == Outcome::Unfinished {
@@ -143,6 +162,7 @@ impl Drop for Ticket {
         let now = self.admission.host.now();
         match self.outcome {
             Outcome::Unfinished => door.backlog(self.work).leave(),
+            Outcome::Lapsed(epoch) => door.backlog(self.work).lapse(epoch, now),
             Outcome::Finished => door.finish(self.work, now),
             Outcome::RefusedByGroup { by_most } => door.end_refused_read(by_most, now),
         }
@@ -153,6 +173,7 @@ struct Door {
     reads: Backlog,
     writes: Backlog,
     refusals: Refusals,
+    promptness: Promptness,
     /// Writes a second while reads were not piling up.
     usual_writes: f64,
     /// How many more writes that rate allows now.
@@ -164,7 +185,8 @@ impl Door {
     fn new(now: Duration) -> Door {
         let reads = Backlog::new(READ_TARGET, now);
         let writes = Backlog::new(WRITE_TARGET, now).may_surge();
-        Door { reads, writes, refusals: Refusals::default(), usual_writes: 0.0, allowance: 0.0, last_write: now }
+        let (refusals, promptness) = Default::default();
+        Door { reads, writes, refusals, promptness, usual_writes: 0.0, allowance: 0.0, last_write: now }
     }
 
     fn share_among(&mut self, gateways: usize) {
@@ -194,14 +216,18 @@ impl Door {
         self.refusals.note_read(by_most_groups, now);
     }
 
-    fn admits(&mut self, work: Work, now: Duration) -> bool {
+    fn admits(&mut self, work: Work, time: Duration, now: Duration) -> bool {
+        let is_late = self.promptness.is_late(now);
+        self.reads.steer(is_late, now);
+        self.writes.steer(is_late, now);
         match work {
             Work::Read => !self.reads.refuses(now),
             Work::Write => {
                 let is_usual = self.is_usual_write(now);
                 // The count of refusals outlives a flood by a second, but with no read in hand there is none to make room for.
                 let is_over_share = self.refusals.refuses_write(now) && self.reads.in_hand() > 0;
-                let admitted = !self.writes.refuses(now) && (is_usual || !(is_over_share || self.reads.refuses(now)));
+                let admitted =
+                    !self.writes.refuses_within(time, now) && (is_usual || !(is_over_share || self.reads.refuses(now)));
                 if admitted {
                     self.allowance -= 1.0;
                     self.refusals.note_write();

@@ -9,6 +9,7 @@ const COSTS: [f64; 2] = [0.6 / CAPACITY, 0.4 / (WRITES_FOR_A_READ * CAPACITY)];
 const KINDS: [Work; 2] = [Work::Read, Work::Write];
 /// Even in a flood, few steps have a read. Otherwise the order of arrivals within a step would decide who finds the door shut.
 const STEP: Duration = Duration::from_micros(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Model {
     door: Door,
@@ -49,7 +50,7 @@ impl Model {
             self.now += STEP;
             for (kind, work) in KINDS.into_iter().enumerate() {
                 if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
-                    match self.door.admits(work, self.now) {
+                    match self.door.admits(work, TIMEOUT, self.now) {
                         true => self.door.backlog(work).enter(),
                         false => totals.refused[kind] += 1,
                     }
@@ -96,7 +97,7 @@ fn reads_that_are_a_little_late_for_a_few_seconds_are_no_overload_unless_that_go
         (0..millis).map(Duration::from_millis).any(|now| {
             door.reads.enter();
             door.finish(Work::Read, now);
-            !door.admits(Work::Read, now)
+            !door.admits(Work::Read, TIMEOUT, now)
         })
     };
     assert_eq!([4000, 6000].map(refuses_within), [false, true]);
@@ -139,7 +140,7 @@ fn neither_a_few_refusals_by_all_groups_nor_a_flood_at_one_costs_a_write() {
             } else {
                 door.finish(Work::Read, now);
             }
-            assert!(door.admits(Work::Write, now));
+            assert!(door.admits(Work::Write, TIMEOUT, now));
         }
     }
 }
@@ -176,11 +177,11 @@ fn a_write_just_after_a_flood_has_ended_is_let_in() {
         now = Duration::from_micros(50) * number;
         door.reads.enter();
         door.end_refused_read(number % 2 == 0, now);
-        refused_writes += usize::from(!door.admits(Work::Write, now));
+        refused_writes += usize::from(!door.admits(Work::Write, TIMEOUT, now));
     }
     assert!(refused_writes > 1000);
     door.finish(Work::Read, now);
-    assert!((0..100).all(|_| door.admits(Work::Write, now)));
+    assert!((0..100).all(|_| door.admits(Work::Write, TIMEOUT, now)));
 }
 
 #[test]

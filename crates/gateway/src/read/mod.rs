@@ -221,7 +221,10 @@ impl Gateway {
                 Err(Void::Collected | Void::WrongGuess) => ticket = self.ticket()?,
             }
         }
+        // To wait for the end of an outage is no sign of an overload.
+        let kept = (min_epoch.is_none() || watermarks.is_connected()).then_some(ticket);
         let (mut view, stale) = watermarks.fresh_or_stale(arrival, min_epoch, deadline - Instant::now()).await?;
+        let mut ticket = kept.map_or_else(|| self.ticket(), Ok)?;
         if let Some(least) = min_epoch.filter(|&least| view.epoch < least) {
             // Waiting for the future is no sign of an overload.
             drop(ticket);

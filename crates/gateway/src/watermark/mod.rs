@@ -14,6 +14,7 @@ pub mod speculation;
 #[cfg(test)]
 mod tests;
 
+use crate::admission::Admission;
 use crate::relay::{READ_TIMEOUT, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::{ClusterVersion, Since};
@@ -27,8 +28,8 @@ use outliving::Outliving;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::identity;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -52,8 +53,9 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_CUT_OFF: u32 = 10;
 const MIN_TICKS_UNTIL_CUT_OFF: u32 = 3;
 const TICKS_UNTIL_REFUSING: u32 = 30;
-/// The outage may have ended just before a read came. In so many further ticks, the members have all been asked again.
-const OWN_TICKS_UNTIL_REFUSING: u32 = 4;
+/// The outage may have ended just before a read came. In so many further ticks, the members have all been asked again. Until then it is
+/// neither refused nor answered as stale.
+const OWN_TICKS: u32 = 4;
 
 pub(crate) struct Watermarks {
     host: Host,
@@ -62,6 +64,8 @@ pub(crate) struct Watermarks {
     routes: Arc<Routes>,
     /// The node that makes this gateway's rounds for it, while it can. `None` if these are a relay's own rounds.
     relay: Option<Arc<Relay>>,
+    /// That of the gateway, which is told what each round finds.
+    admission: OnceLock<Arc<Admission>>,
     heard: Arc<Mutex<Heard>>,
     /// For each member, whether a call is under way that may bring the catalog.
     is_fetching: Arc<[AtomicBool]>,
@@ -182,6 +186,7 @@ impl Watermarks {
             coordinator,
             routes: routes.clone(),
             relay,
+            admission: OnceLock::new(),
             heard: Default::default(),
             shunned: Default::default(),
             awaited: AtomicU64::default(),
@@ -197,6 +202,10 @@ impl Watermarks {
         });
         host.spawn(this.clone().run_rounds()).detach();
         this
+    }
+
+    pub fn report_to(&self, admission: &Arc<Admission>) {
+        self.admission.get_or_init(|| admission.clone());
     }
 
     pub fn is_connected(&self) -> bool {
@@ -231,7 +240,9 @@ impl Watermarks {
         least: Option<Epoch>,
         time: Duration,
     ) -> Result<(View, bool), Error> {
-        let max_wait = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
+        let half_of_its_time = time.div_duration_f32(2 * TICK) as u32;
+        let max_wait = half_of_its_time.clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
+        let own_wait = half_of_its_time.clamp(1, OWN_TICKS);
         let mut changes = self.latest.subscribe();
         let mut ticks_before = u32::MAX;
         loop {
@@ -239,11 +250,13 @@ impl Watermarks {
                 let latest = changes.borrow_and_update();
                 // The count begins anew when a round ends.
                 ticks_before = ticks_before.min(latest.ticks);
-                let is_hopeless = latest.ticks >= TICKS_UNTIL_REFUSING.max(ticks_before + OWN_TICKS_UNTIL_REFUSING);
+                let is_hopeless = latest.ticks >= TICKS_UNTIL_REFUSING.max(ticks_before + OWN_TICKS);
                 let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
                 match (&latest.view, latest.held.iter().chain(&latest.view).find(|view| will_do(view))) {
                     (Some(view), _) if latest.round >= round => return Ok((view.clone(), false)),
-                    (_, Some(view)) if latest.ticks >= max_wait => return Ok((view.clone(), true)),
+                    (_, Some(view)) if latest.ticks >= max_wait.max(ticks_before + own_wait) => {
+                        return Ok((view.clone(), true));
+                    }
                     _ if is_hopeless => return Err(no_majority()),
                     _ => {}
                 }
@@ -378,6 +391,7 @@ impl Watermarks {
     }
 
     fn publish(&self, round: u64, view: View, guess: Option<View>) {
+        self.admission.get().inspect(|admission| admission.observe_round(view.epoch, view.sealed));
         let mut has_risen = false;
         self.latest.send_modify(|latest| {
             let lower = latest.view.as_ref().filter(|last| last.epoch < view.epoch);

@@ -13,6 +13,7 @@ mod grants;
 mod growth;
 mod instalments;
 mod line;
+mod margin;
 mod no_room;
 mod present;
 mod rehearsal;
@@ -31,12 +32,13 @@ pub use instalments::{Bulk, BulkOutcome};
 pub(crate) use targets::Stretch;
 
 use crate::admin::outcome_unknown;
-use crate::admission::{Ticket, Work};
+use crate::admission::Work;
 use crate::tuning::batches::FULL_BATCH_BYTES;
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
 use crate::write::gathering::Gathering;
 use crate::write::line::{Line, Lines};
+use crate::write::margin::Margin;
 use crate::write::no_room::Try;
 use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
@@ -59,7 +61,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::{pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
@@ -82,6 +84,7 @@ pub(crate) struct Queue {
     lines: Lines,
     lanes: teams::Lanes,
     last_refresh: LastRefresh,
+    margin: Margin,
 }
 
 /// One client's writes. They are applied in one epoch or not at all.
@@ -95,6 +98,7 @@ pub(crate) struct Request {
     pub limits: Option<Arc<ApiKey>>,
     pub which_try: Try,
     pub deadline: Instant,
+    timeout: Duration,
     /// How often another write has changed a document by which it [brings a field](growth).
     conflicts: usize,
     /// Those documents, ascending.
@@ -331,6 +335,7 @@ impl Gateway {
             limits: self.limits().cloned(),
             which_try,
             deadline,
+            timeout,
             conflicts: 0,
             contested: Vec::new(),
             contest_ends: deadline - growth::TIME_FOR_A_TURN.min(timeout * 3 / 4),
@@ -367,21 +372,40 @@ impl Gateway {
                 never = claim.until_put_off().map(|()| ticket = None).then(|()| pending()) => never,
             }
         };
-        let replied = punctual::by(deadline, pin!(replied)).await;
-        match replied {
-            Some(Ok(outcomes)) => outcomes.inspect(|_| ticket.into_iter().for_each(Ticket::finish)),
-            // Partitions stage nothing that their disks have no room for.
-            _ if claim.withdraw() => Err(self.0.refusal_by(Roster::write_block).unwrap_or_else(|| {
-                ErrorKind::Unavailable.because(format!(
-                    "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
-                ))
-            })),
+        let answer = {
+            let mut replied = pin!(replied);
+            match punctual::by(deadline, replied.as_mut()).await {
+                // It has given up early. Its client must not send another write while this one can still be sealed.
+                None if !claim.withdraw() => {
+                    timeout_at(deadline - margin::within(Duration::ZERO, timeout), replied).await.ok()
+                }
+                answer => answer,
+            }
+        };
+        match (&answer, ticket) {
+            (Some(Ok(Ok(_))), Some(ticket)) => ticket.finish(),
+            (_, Some(ticket)) if Instant::now() >= deadline - margin::within(Duration::MAX, timeout) => {
+                ticket.lapse(queue.margin.last_epoch().max(self.0.watermarks.last_confirmed()))
+            }
+            _ => {}
+        }
+        match answer {
+            Some(Ok(outcomes)) => outcomes,
+            _ if claim.withdraw() => Err(self.0.explain_lateness(ErrorKind::Unavailable.because(format!(
+                "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
+            )))),
             _ => Err(outcome_unknown()),
         }
     }
 }
 
 impl Shared {
+    /// Why a write was not sealed in time, if a better reason is known than an outage.
+    fn explain_lateness(&self, outage: Error) -> Error {
+        // Partitions stage nothing that their disks have no room for.
+        self.refusal_by(Roster::write_block).or_else(|| self.admission.overload_of_writes()).unwrap_or(outage)
+    }
+
     fn goes_alone(&self, writes: usize, bytes: usize) -> bool {
         let partitions = self.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions().count.into());
         would_hold_up_a_batch(writes, bytes, partitions)
@@ -410,6 +434,7 @@ impl Queue {
             lines: Lines::default(),
             lanes: Default::default(),
             last_refresh: LastRefresh::default(),
+            margin: Margin::default(),
         }
     }
 

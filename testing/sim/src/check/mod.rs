@@ -9,6 +9,7 @@ macro_rules! promise {
 
 mod committed;
 mod contents;
+mod order;
 mod pins;
 mod timing;
 
@@ -22,5 +23,8 @@ pub(crate) fn check(simulation: &Simulation, documents: &[Document]) {
     let history = simulation.history.lock();
     timing::check(&history, &simulation.cluster);
     pins::check(&history);
+    if let Some(from) = *simulation.observer.has_lifetimes_from.lock() {
+        order::check(&history, documents, from);
+    }
     contents::check(&history, documents, &simulation.observer.reissues.lock(), &simulation.observer.seals.lock());
 }

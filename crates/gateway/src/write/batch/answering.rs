@@ -6,7 +6,7 @@ use crate::relay::ReadAllResults;
 use crate::write::retries::{Retry, outcomes};
 use epochal_compat::Since;
 use epochal_coordinator::{Decision, Outcome, Repeat};
-use epochal_model::{Epoch, ReplicaSet};
+use epochal_model::{Epoch, ErrorKind, ReplicaSet};
 use epochal_routes::Hedge;
 use epochal_routes::messages::{ItemResult, Kept, ReadResults};
 use futures::FutureExt;
@@ -18,19 +18,25 @@ const RESULTS_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl BatchTask {
     /// Waits for the batch's results, and hands each request its own. A retry gets those of its first attempt.
-    pub(super) async fn answer(self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
+    pub(super) async fn answer(mut self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
         let Ok(Outcome::Written(repeats)) = outcome else { return None };
+        let mut repeats: BTreeMap<u32, Repeat> = repeats.into_iter().collect();
+        let mut by_request: Vec<Vec<ItemResult>> = vec![Vec::new(); self.requests.len()];
+        let mut requests = Vec::from_iter(std::mem::take(&mut self.requests).into_iter().zip(0..));
+        let is_late =
+            |number| matches!(repeats.get(&number), Some(Repeat::Refused(it)) if it.kind == ErrorKind::TimedOut);
+        // The leader errs on the safe side, so one may have time for another batch. That refuses the others.
+        let late = requests.extract_if(.., |(_, number)| is_late(*number)).map(|(request, _)| request);
+        self.send_alone(late.filter(|request| request.claim.reopen()).collect());
         let gateway = &*self.gateway;
         let results = gateway.results(&sliced, epoch).await?;
 
-        let mut by_request: Vec<Vec<ItemResult>> = vec![Vec::new(); self.requests.len()];
         for result in results {
             by_request.get_mut(result.request as usize)?.push(result);
         }
-        let mut repeats: BTreeMap<u32, Repeat> = repeats.into_iter().collect();
         let partitions = sliced.partitions;
-        let replies = self.requests.into_iter().zip(by_request).zip(0..).map(|((request, results), number)| {
-            let repeat = repeats.remove(&number);
+        let replies = requests.into_iter().map(|(request, number)| {
+            let (repeat, results) = (repeats.remove(&number), std::mem::take(&mut by_request[number as usize]));
             async move {
                 let (epoch, kept) = match repeat {
                     None => (epoch, Kept { id_seed: request.id_seed, results }),

@@ -5,15 +5,17 @@ mod slicing;
 mod staging;
 
 use crate::admin::{not_sealed, outcome_unknown};
-use crate::write::Request;
 use crate::write::growth::{TIME_FOR_A_TURN, footprint_of, too_many_conflicts};
 use crate::write::no_room::Try;
 use crate::write::retries::Stop;
 use crate::write::staging::Lack;
 use crate::write::teams::Shares;
+use crate::write::{Request, margin};
 use crate::{Shared, proposal_deadline};
 use epochal_compat::Since;
-use epochal_coordinator::{Decision, Grounds, Incarnation, Intent, Outcome, Proposal, Sender, Unanswered, Verdict};
+use epochal_coordinator::{
+    Allowed, Decision, Grounds, Incarnation, Intent, Outcome, Proposal, Sender, Unanswered, Verdict,
+};
 use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Provenance};
 use epochal_routes::ids;
 use futures::future::join_all;
@@ -91,12 +93,13 @@ impl BatchTask {
         }
         match sealed {
             Ok((sliced, decision)) => {
-                let epoch = decision.epoch.0;
+                let (gateway, epoch, decided) = (self.gateway.clone(), decision.epoch, Instant::now());
                 let [to_stage, to_seal] = [self.to_stage, began.elapsed()].map(|it| it.as_micros());
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(self.deadline, self.answer(sliced, decision)).await;
+                gateway.queue.margin.observe(epoch, decided.elapsed());
                 let took = began.elapsed().as_micros();
-                tracing::trace!(target: "epochs", epoch, to_stage, to_seal, took, "answered");
+                tracing::trace!(target: "epochs", epoch = epoch.0, to_stage, to_seal, took, "answered");
             }
             Err(Unsealed::Failed(error)) => {
                 self.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone()))))
@@ -244,7 +247,7 @@ impl BatchTask {
                 }
                 Err(Unanswered::NeverSealed) => {
                     self.unstage(&sliced);
-                    return Err(not_sealed().into());
+                    return Err(self.gateway.explain_lateness(not_sealed()).into());
                 }
                 Err(Unanswered::PutOff(wait)) => {
                     self.unstage(&sliced);
@@ -299,10 +302,15 @@ impl BatchTask {
         loop {
             let proposal = self.proposal(sliced, roster, stagers.clone());
             self.awaited = self.contestant();
-            let verdict = match self.requests.iter().all(Request::is_the_clusters) {
-                true => self.gateway.coordinator.propose_for_cluster(proposal, self.deadline).await?,
-                false => self.gateway.coordinator.propose(proposal, self.deadline).await?,
+            let sender =
+                if self.requests.iter().all(Request::is_the_clusters) { Sender::Cluster } else { Sender::AnyClient };
+            let allowed = || {
+                let margin = self.gateway.queue.margin.present();
+                let requests = Vec::from_iter(self.requests.iter().map(|request| request.seal_by(margin)));
+                let seal_by = requests.iter().copied().max().unwrap_or(self.deadline);
+                Allowed { seal_by, requests, deadline: self.deadline }
             };
+            let verdict = self.gateway.coordinator.propose_for(sender, proposal, allowed).await?;
             let Verdict::Decided(Decision { epoch, outcome: Ok(Outcome::Overtaken(_)) }) = verdict else {
                 self.awaited = None;
                 return Ok(verdict);
@@ -377,12 +385,17 @@ impl BatchTask {
             footprint: Since(Some(footprint_of(&self.requests))),
             contestant: Since(self.contestant()),
             growth: Since(growth),
+            late: Since::default(),
         };
         Proposal { needed_by, ..Proposal::new(sliced.id, sliced.deadline, Intent::Write(batch)) }
     }
 }
 
 impl Request {
+    fn seal_by(&self, margin: Duration) -> Instant {
+        self.deadline - margin::within(margin, self.timeout)
+    }
+
     /// Its sender, if it is one. A restore has the same grant, but only an operator can ask for that.
     fn second_try(&self) -> Option<Sender> {
         let write = self.writes.first().filter(|_| !self.which_try.is_first())?;

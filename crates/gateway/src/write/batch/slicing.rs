@@ -4,6 +4,7 @@ use super::{BatchTask, Unsealed};
 use crate::admin::not_sealed;
 use crate::write::grants::{Load, rest_of};
 use crate::write::no_room::Try;
+use crate::write::retry_window::Keyed;
 use crate::write::staging::Uploads;
 use crate::write::{Request, retry_window, sight};
 use crate::{Shared, no_majority, proposal_deadline};
@@ -15,7 +16,7 @@ use epochal_model::{Action, Epoch, IndexId, LogTime, PartitionId, Partitioning, 
 use epochal_routes::ids;
 use epochal_routes::messages::{Item, Keep, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use std::collections::{BTreeMap, BTreeSet};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 /// The batch cut up by partition, under one view of the indexes.
 pub(super) struct Sliced {
@@ -39,17 +40,25 @@ impl Sliced {
 }
 
 impl BatchTask {
-    /// Only for a batch that is new or was turned away. A request whose key may have expired fails alone, and leaves it.
+    /// Only for a batch that is new or was turned away. A request whose time is up, or whose key may have expired, fails alone, and leaves it.
     pub(super) async fn slice(&mut self) -> Result<Sliced, Unsealed> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let is_late =
-            |request: &mut Request| request.keyed.as_ref().is_some_and(|it| !it.window.lasts(&self.gateway, view.time));
+        let (now, margin) = (Instant::now(), self.gateway.queue.margin.present());
+        let may_have_expired = |keyed: &Keyed| !keyed.window.lasts(&self.gateway, view.time);
+        let is_late = |request: &mut Request| {
+            now >= request.seal_by(margin) || request.keyed.as_ref().is_some_and(may_have_expired)
+        };
         if self.team.is_some() && self.requests.iter_mut().any(is_late) {
             return Err(Unsealed::Mixed);
         }
         for late in self.requests.extract_if(.., is_late) {
-            let _ = late.reply.send(Err(retry_window::too_late()));
+            let error = if now >= late.seal_by(margin) {
+                self.gateway.explain_lateness(not_sealed())
+            } else {
+                retry_window::too_late()
+            };
+            let _ = late.reply.send(Err(error));
         }
         if self.requests.is_empty() {
             return Err(not_sealed().into());

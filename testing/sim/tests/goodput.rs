@@ -1,0 +1,122 @@
+//! However an overload comes about, writes go on being acknowledged, and few are applied for clients that were told to give up.
+//!
+//! Work takes no simulated time. But while epochs are queuing, each takes only so many writes, so replicas that are far away give a
+//! cluster a capacity.
+
+use epochal_gateway::{Gateway, ReadOptions, Reader, Work};
+use epochal_model::{Action, ErrorKind, Expect, Schema, SourceFilter, Write};
+use epochal_sim::Condition::{Frozen, SlowNetwork};
+use epochal_sim::{Cluster, Shape, Simulation};
+use futures::future::{join, join_all, join3};
+use std::{cell::Cell, ops::Range, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// By the second in which each came.
+struct Answers(Vec<(u64, Result<(), ErrorKind>)>);
+
+impl Answers {
+    fn per_second(&self, answer: Result<(), ErrorKind>, seconds: Range<u64>) -> u64 {
+        let count = self.0.iter().filter(|(second, it)| seconds.contains(second) && *it == answer).count();
+        count as u64 / (seconds.end - seconds.start)
+    }
+
+    /// How many a second were acknowledged, and how many were left with an unknown outcome.
+    fn good_and_unknown(&self, seconds: Range<u64>) -> [u64; 2] {
+        let rates = [Ok(()), Err(ErrorKind::OutcomeUnknown)].map(|answer| self.per_second(answer, seconds.clone()));
+        println!("in the seconds {seconds:?}: {rates:?}");
+        rates
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Request {
+    Read,
+    Bulk { items: usize, timeout: Duration },
+}
+
+impl Request {
+    async fn put_to(self, gateway: Gateway) -> Result<(), ErrorKind> {
+        let answer = async {
+            let Request::Bulk { items, timeout } = self else {
+                gateway.admit(Work::Read)?;
+                let get = async |it: Reader| it.get(&*it.index("shop")?, &["1".into()], &SourceFilter::All).await;
+                let options = ReadOptions { min_epoch: None, pin: None, timeout: DEFAULT_TIMEOUT };
+                return gateway.read(options, get).await.map(drop);
+            };
+            gateway.admit_within(Work::Write, timeout)?;
+            let delete =
+                Write { expect: Expect::Index, action: Action::Delete, ..Write::reissue("shop", "1".to_string()) };
+            gateway.write(vec![delete; items], None, timeout).await.map(drop)
+        };
+        answer.await.map_err(|error| error.kind)
+    }
+}
+
+/// Sends a request at a steady rate, to each gateway in turn, and keeps count of those that have no answer yet.
+async fn offer(cluster: &Cluster, request: Request, per_second: u32, seconds: u32, in_hand: &Cell<u32>) -> Answers {
+    let (began, gateways) = (Instant::now(), &cluster.shape.gateways());
+    let send = async |number: u32| {
+        sleep(SECOND * number / per_second).await;
+        in_hand.set(in_hand.get() + 1);
+        let gateway = gateways[number as usize % gateways.len()];
+        let answer = cluster.run_on(gateway, |it| request.put_to(it)).unwrap().await.unwrap();
+        in_hand.set(in_hand.get() - 1);
+        (began.elapsed().as_secs(), answer)
+    };
+    Answers(join_all((0..per_second * seconds).map(send)).await)
+}
+
+fn play(zone: &str, story: impl AsyncFnOnce(&Cluster, &[usize])) {
+    Simulation::run(0, Shape::new([zone; 3]).with_sets(1), async |Simulation { cluster, .. }| {
+        let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), DEFAULT_TIMEOUT).await;
+        cluster.run_on(0, create).unwrap().await.unwrap().unwrap();
+        story(cluster, &cluster.shape.having(|roles| roles.terms)).await;
+    });
+}
+
+const GROUPS_DELAY: Duration = Duration::from_millis(250);
+const OFFERED: u32 = 400;
+
+#[test]
+fn an_overload_that_begins_in_a_stall_is_refused_once_epochs_come_again() {
+    play("g cd t", async |cluster, groups| {
+        let slow = cluster.impose(groups, &[SlowNetwork(GROUPS_DELAY)]);
+        let (bulk, in_hand) = (Request::Bulk { items: 100, timeout: DEFAULT_TIMEOUT }, Cell::new(0));
+        let stall = cluster.hold(&groups[1..], &[Frozen], 6 * SECOND);
+        let [good, unknown] = join(offer(cluster, bulk, OFFERED, 24, &in_hand), stall).await.0.good_and_unknown(16..24);
+        assert!(good > 50 && unknown == 0);
+        cluster.lift(slow);
+    });
+}
+
+#[test]
+fn so_is_one_of_writes_that_time_out_before_their_backlog_has_stood_for_long() {
+    play("g cd t", async |cluster, groups| {
+        let slow = cluster.impose(groups, &[SlowNetwork(GROUPS_DELAY)]);
+        let bulk = Request::Bulk { items: 100, timeout: 2 * SECOND };
+        let [good, unknown] = offer(cluster, bulk, OFFERED, 16, &Cell::new(0)).await.good_and_unknown(8..16);
+        assert!(good > 50 && unknown < good / 10);
+        cluster.lift(slow);
+    });
+}
+
+/// Each request in hand makes all the replicas slower, as it does where they share a few cores.
+#[test]
+fn many_gateways_together_let_in_no_more_than_leaves_room_for_epochs() {
+    play("g g g g g g g g g g g g cd t", async |cluster, _| {
+        let (reads, replicas) = (Cell::new(0), cluster.shape.having(|roles| roles.terms || roles.documents));
+        let crowd = async {
+            for _ in 0..300 {
+                cluster.hold(&replicas, &[SlowNetwork(SECOND * reads.get().min(1500) / 2000)], SECOND / 10).await;
+            }
+        };
+        let (edit, writes) = (Request::Bulk { items: 1, timeout: DEFAULT_TIMEOUT }, Cell::new(0));
+        let (reads, writes, ()) =
+            join3(offer(cluster, Request::Read, 1000, 30, &reads), offer(cluster, edit, 100, 30, &writes), crowd).await;
+        let ([reads, _], [good, unknown]) = (reads.good_and_unknown(18..30), writes.good_and_unknown(18..30));
+        assert!(reads > 100 && good > 10 && unknown == 0);
+    });
+}
