@@ -43,10 +43,35 @@ pub async fn scoring_reader<'a>(
         let mut plan =
             lookups::compile(reader, index, meter, |meter| Plan::for_statistics(body, &index.schema, meter)).await?;
         let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, meter, &mut plan.parts)?;
-        let queries = Vec::from_iter([&plan.search.query].into_iter().chain(rescorers.iter().map(|it| &it.query)));
+        // A filter wants statistics only for its `min_score`s. One that has a fault is refused when it is run.
+        let of_buckets = body.aggregations().map(filters_with_min_scores).unwrap_or_default().into_iter();
+        let of_buckets =
+            of_buckets.filter_map(|it| epochal_dsl::query::compile_filter(&index.schema, None, it.clone(), meter).ok());
+        let filters = Vec::from_iter(
+            plan.post_filter.into_iter().chain(of_buckets).map(|it| epochal_model::Query::Constant(it.into())),
+        );
+        let scored = [&plan.search.query].into_iter().chain(rescorers.iter().map(|it| &it.query));
+        let queries = Vec::from_iter(scored.chain(&filters));
         statistics.add(reader.scoring_statistics(index, &queries).await?);
     }
     Ok(Cow::Owned(reader.scoring_by(statistics)))
+}
+
+/// The filters of some aggregations, and of all inside them, that may have a `min_score`.
+fn filters_with_min_scores(aggregations: &Json) -> Vec<&Json> {
+    fn members(json: &Json) -> impl Iterator<Item = &Json> {
+        json.as_object().into_iter().flat_map(|it| it.values()).chain(json.as_array().into_iter().flatten())
+    }
+    fn may_have_one(query: &Json) -> bool {
+        query.get("min_score").or(query.get("wrapper")).is_some() || members(query).any(may_have_one)
+    }
+    let mut filters = Vec::new();
+    for it in members(aggregations) {
+        let named = ["filters", "adjacency_matrix"].into_iter().flat_map(|kind| members(&it[kind]["filters"]));
+        filters.extend(named.chain([&it["filter"]]).filter(|filter| may_have_one(filter)));
+        filters.extend(["aggs", "aggregations"].into_iter().flat_map(|key| filters_with_min_scores(&it[key])));
+    }
+    filters
 }
 
 pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) -> Result<Answer> {

@@ -69,7 +69,8 @@ fn an_older_search_box_takes_a_text_of_very_many_synonyms_and_a_new_one_refuses_
     load(&server.client(), definition.clone(), [document.clone()]);
     server.upgrade();
     server.client().put("/new", definition).ok();
-    server.client().put("/new/_doc/0?timeout=60s", document).expect(400);
+    refused(server.client().put("/new/_doc/0?timeout=60s", document.clone()), 400, "mapper_parsing_exception", "cost");
+    server.client().put("/shop/_doc/0?timeout=60s", document).ok();
     for text in ["a9 b9 c9", "a19 b9 c9", "a9 b19 c9", "a9 b9 c19"] {
         assert_eq!(found(&server.client(), json!({"match": {"title._3gram": text}})), "0", "{text}");
     }

@@ -158,6 +158,7 @@ impl<G: Groups> Searcher<'_, G> {
                 Query::Best(options, _) => self.wanted_by_some(options, 1, is_scored).await,
                 Query::Constant(inner) => self.wanted_by(inner, false).await,
                 Query::Boost(inner, factor) => self.wanted_by(inner, is_scored && *factor != 0.0).await,
+                Query::Nearest(nearest) => Ok(Some(self.wanted_by(&nearest.filter, false).await?.unwrap_or_default())),
                 Query::Delegated(both) => self.wanted_by(&both.run, is_scored).await,
                 Query::Nested(nested) => {
                     let is_scored = is_scored && nested.score_mode.is_some();

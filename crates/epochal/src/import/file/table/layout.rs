@@ -72,7 +72,11 @@ impl Head {
             (Dialect::Mysql, false, true) => Ok(RowEnd::Both),
             (Dialect::Mysql, true, true) => {
                 let fits = |&row_end: &RowEnd| self.has_one_width(Syntax { row_end, ..syntax.clone() });
-                [RowEnd::LineFeed, RowEnd::Both].into_iter().find(fits).context(
+                // An empty line is no row, so it cannot show that a line feed ends the others.
+                let is_of_a_row = |at: usize| !matches!(self.bytes[..at].last(), None | Some(b'\n' | b'\r' | b'\\'));
+                let mut ends = [RowEnd::Both, RowEnd::LineFeed];
+                ends.rotate_left(memchr_iter(b'\n', &self.bytes).any(is_of_a_row).into());
+                ends.into_iter().find(fits).context(
                     "only some of its line feeds follow a carriage return, and its rows differ in width whichever ends \
                      them. Export it again with one kind of LINES TERMINATED BY",
                 )

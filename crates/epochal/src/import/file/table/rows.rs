@@ -197,7 +197,7 @@ mod tests {
             line_end in "\n|\r\n",
             room in 2..40_usize,
         ) {
-            prop_assume!(cells.iter().all(|cell| cell.contains(|it| it != ' ')));
+            prop_assume!(dialect != Dialect::Mysql || cells.iter().all(|cell| cell.contains(|it| it != ' ')));
             let spell = |cell: &String| match (dialect, cell.replace('\\', r"\\")) {
                 (Dialect::Mysql, cell) => cell.replace(',', r"\,").replace('\n', "\\\n"),
                 (_, cell) => format!("\"{}\"", cell.replace('"', "\\\"")),

@@ -277,11 +277,13 @@ fn every_dialect_keeps_or_trims_spaces_as_it_is_told() {
 fn a_line_feed_in_any_column_stays_in_rows_that_end_in_both() {
     let options = "--dialect mysql --header-line 0 --column 1=a --column 2=b --column 3=c";
     for (row, column) in (0..3).flat_map(|row| (0..3).map(move |column| (row, column))) {
-        let mut cells = [["oak", "elm", "ash"]; 3];
-        cells[row][column] = "two\nlines";
-        let export = String::from_iter(cells.map(|row| row.join("\t") + "\r\n"));
-        let documents = cells.map(|[a, b, c]| json!({"a": a, "b": b, "c": c}).to_string());
-        assert_eq!(read(export, options).unwrap().1, documents);
+        for (text, end) in [("two\nlines", ""), ("\nbelow", ""), ("above\n", ""), ("one", "\n")] {
+            let mut cells = [["oak", "elm", "ash"]; 3];
+            cells[row][column] = text;
+            let export = String::from_iter(cells.map(|row| row.join("\t") + "\r\n")) + end;
+            let documents = cells.map(|[a, b, c]| json!({"a": a, "b": b, "c": c}).to_string());
+            assert_eq!(read(&export, options).unwrap().1, documents, "{export:?}");
+        }
     }
     let refusal = read("a\tb\tc\r\nd\ne\tf\r\n", options).unwrap_err();
     assert!(refusal.to_string().contains("LINES TERMINATED BY"), "{refusal}");
