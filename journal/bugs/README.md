@@ -614,3 +614,82 @@ One file for each bug, as above.
 - [Two unsteady tests were bugs of the program](v10-two-unsteady-tests-were-bugs.md)
 - [A thawed gateway said that it was ready](v10-a-thawed-gateway-said-that-it-was-ready.md)
 - [Synonyms beside stop words](v10-synonyms-beside-stop-words.md)
+
+## The review of 1578a5ae
+
+A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.md). The others were found while those were being fixed.
+
+- [A no-break space cut a `query_string`](v11-a-no-break-space-cut-a-query-string.md)
+- [A salvage did not name the copy of a switch](v11-a-salvage-did-not-name-a-switchs-copy.md)
+- [A salvage obeyed a deletion that never happened](v11-a-salvage-obeyed-an-uncommitted-deletion.md)
+- [A salvage saved an index that had been deleted before its epoch](v11-a-salvage-saved-an-index-that-was-deleted-before.md)
+- [A unit test compared two times of day](v11-a-unit-test-compared-two-times.md)
+- [B1: One damaged file spoiled every later epoch of a backup](v11-b1-damaged-definitions-spoiled-every-later-epoch.md)
+- [B2: A wide template of 0.9 spoiled every backup](v11-b2-a-wide-template-spoiled-every-backup.md)
+- [B3: A restored template lost its options in silence](v11-b3-a-restored-template-lost-its-options.md)
+- [B4: `index_prefixes` that were added later spoiled every restore](v11-b4-late-prefixes-spoiled-every-restore.md)
+- [B5: One document of vectors spoiled every restore](v11-b5-accepted-vectors-spoiled-every-restore.md)
+- [B6: Settings and filters of a later version were let in before the upgrade was finished](v11-b6-later-settings-were-let-in-before-an-upgrade-ended.md)
+- [B7: A slow upload stopped a backup for good](v11-b7-a-slow-upload-stopped-a-backup.md)
+- [B8: In S3, one lost object failed every listing](v11-b8-a-lost-object-failed-every-listing.md)
+- [C1: A member gave up its log for a replaced machine's](v11-c1-a-member-gave-up-its-log-for-a-replaced-machines.md)
+- [C2: A restart during an upgrade elected a second leader](v11-c2-a-restart-during-an-upgrade-elected-a-second-leader.md)
+- [C3: The member with the only whole log refused itself](v11-c3-the-only-whole-log-was-kept-out.md)
+- [F1: Two followers both took their source's place](v11-f1-two-followers-took-one-place.md)
+- [F2: A forced promotion left out what the repository had](v11-f2-a-forced-promotion-left-out-saved-writes.md)
+- [F3: A source that could not write to its repository was never fenced](v11-f3-a-source-that-could-not-write-was-never-fenced.md)
+- [F4: A long keyed task was applied again by a successor](v11-f4-a-long-task-was-applied-again-by-a-successor.md)
+- [F5: A promotion forgot the versions of deleted documents](v11-f5-a-promotion-forgot-deletes.md)
+- [F6: A follower followed a staging copy of its source](v11-f6-a-follower-followed-a-copy.md)
+- [F7: A write by a query that the source refused was called applied by its successor](v11-f7-a-refused-write-by-a-query-was-called-applied.md)
+- [F8: The seq of a lost write came again after a forced promotion](v11-f8-a-lost-writes-seq-came-again.md)
+- [F9: A strict mapping stopped a follower for good](v11-f9-a-strict-mapping-stopped-a-follower.md)
+- [F10: A prefix hung a node after a forced promotion](v11-f10-a-prefix-hung-a-node-after-a-forced-promotion.md)
+- [F11: A follower and a fenced source gave old definitions without a mark](v11-f11-old-definitions-had-no-mark.md)
+- [F12: A change of a definition got a final answer from the wrong cluster](v11-f12-a-change-got-a-final-answer-from-the-wrong-cluster.md)
+- [F13: A follower's snapshot had the templates of a later epoch](v11-f13-a-followers-snapshot-had-later-templates.md)
+- [F14: A follower that was stuck fenced its source](v11-f14-a-stuck-follower-fenced-its-source.md)
+- [F16: A key that had expired was refused by a successor](v11-f16-an-expired-key-was-refused-by-a-successor.md)
+- [F17: A salvage never ended after a forced promotion](v11-f17-a-salvage-never-ended-after-a-forced-promotion.md)
+- [I1: A quote cut an escaped JSON array](v11-i1-a-quote-cut-an-escaped-array.md)
+- [I2: A stock of `5.000` was stored as 5000](v11-i2-a-stock-was-multiplied-by-a-thousand.md)
+- [I3: A dialect ignored `--spaces trim`](v11-i3-a-dialect-kept-padding.md)
+- [I4: A line feed cut a row of MySQL](v11-i4-a-line-feed-cut-a-row.md)
+- [I5: `import --from` rounded the numbers of an alias's filter](v11-i5-a-copy-rounded-an-aliass-numbers.md)
+- [I6: `--id-field` dropped `_id` in silence](v11-i6-an-id-was-dropped-in-silence.md)
+- [I8: A dump was taken for JSON](v11-i8-a-dump-was-taken-for-json.md)
+- [I9: `import --from` refused synonyms that the cluster takes](v11-i9-a-copy-checked-by-old-rules.md)
+- [J1: The feed said that a deleted index records no changes](v11-j1-the-feed-denied-recording-changes.md)
+- [K1: A fast clock before an upgrade split the cluster](v11-k1-a-fast-clock-before-an-upgrade-split-the-cluster.md)
+- [K5: An older disk hid a fork of tenures](v11-k5-an-older-disk-hid-a-fork-of-tenures.md)
+- [K16: Shingles and readings were cut short in silence](v11-k16-shingles-were-cut-short.md)
+- [K18: A read was answered as stale just after an outage](v11-k18-a-stale-answer-just-after-an-outage.md)
+- [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
+- [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
+- [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)
+- [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
+- [L4: The referee blamed a late write of unknown outcome](v11-l4-the-referee-blamed-a-late-write.md)
+- [`migrate` failed for a long `rebuild_after`](v11-migrate-failed-for-a-long-delay.md)
+- [`migrate` refused synonyms that the first release took](v11-migrate-refused-old-synonyms.md)
+- [`migrate` waited for a node that had been removed](v11-migrate-waited-for-a-removed-node.md)
+- [Q1: A key that ends in a dot hid its texts from phrases](v11-q1-a-key-with-a-dot-hid-its-texts.md)
+- [Q3: A `min_score` in a filter went by one index's statistics](v11-q3-a-min-score-in-a-filter-went-by-one-index.md)
+- [Q4: Lines of synonyms in one string were one rule](v11-q4-lines-of-synonyms-were-one-rule.md)
+- [Q5: Two synonyms with one stem counted once after a stemmer](v11-q5-one-stem-counted-once-after-a-stemmer.md)
+- [Q6: A `search_as_you_type` with n-grams had wrong shingles](v11-q6-ngrams-had-wrong-shingles.md)
+- [Q7: The filter `limit` gave a false last shingle](v11-q7-limit-left-a-gap.md)
+- [Q8: A star after a typo's distance was dropped](v11-q8-a-star-after-a-distance-was-dropped.md)
+- [Q9: A search of all fields left out indexed prefixes](v11-q9-all-fields-left-out-indexed-prefixes.md)
+- [Q13: A synonym with a spare comma had its index refused](v11-q13-a-spare-comma-refused-an-index.md)
+- [R2: `epochal ready` failed for every node but the seeds](v11-r2-ready-failed-for-every-node-but-the-seeds.md)
+- [R3: A draining node passed for serving](v11-r3-a-draining-node-passed-for-serving.md)
+- [R4: A SIGTERM during an election stopped everything](v11-r4-a-sigterm-during-an-election-stopped-everything.md)
+- [R5: Finishing an upgrade stopped all writes on a half-empty disk](v11-r5-the-reserve-grew-with-the-indexes.md)
+- [R7: A rolling restart left the balancer no gateway](v11-r7-a-rolling-restart-left-the-balancer-no-gateway.md)
+- [W1: The retry of a large bulk was cut elsewhere](v11-w1-a-retry-was-cut-elsewhere.md)
+- [W2: A write that was given up undid a later one](v11-w2-a-write-that-was-given-up-undid-a-later-one.md)
+- [W3: The rest of a costly bulk was left to its client](v11-w3-a-costly-bulk-was-left-to-its-client.md)
+- [W4: An exclusion without a wildcard before it was passed over](v11-w4-an-exclusion-was-passed-over.md)
+- [W5: A bulk in instalments outlived its index](v11-w5-a-bulk-outlived-its-index.md)
+- [W6: A keyed bulk with a hopeless instalment never ended](v11-w6-a-hopeless-instalment-had-no-end.md)
+- [W7: The same ids in many indexes made one instalment](v11-w7-recurring-ids-made-one-instalment.md)

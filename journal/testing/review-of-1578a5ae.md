@@ -1,0 +1,20 @@
+# The review of 1578a5ae
+
+Thirteen independent tests of release 0.10 reproduced 115 bugs on real processes. Each had one narrow part, read its code for weak places first, and tried where it meets another feature.
+Their scripts are in [testing/reproducers](../../testing/reproducers/README.md). Each bug that has been fixed has [an entry](../bugs/README.md#the-review-of-1578a5ae), and the others are among the README's [known issues](../../README.md#known-issues).
+
+| Letter | Part | Bugs |
+| --- | --- | --: |
+| C | The coordinator | 3 |
+| W | Writes and bulks | 10 |
+| L | Overload | 4 |
+| F | Followers and promotions | 17 |
+| B | Backups | 10 |
+| R | Restarts, upgrades and members | 18 |
+| S | Storage | 2 |
+| V | Vectors and hybrid search | 22 |
+| Q | Searches, analysis and clients | 14 |
+| J | Tasks and the feed of changes | 5 |
+| I | Importing | 10 |
+
+A number after a K names a bug that our own records had admitted.
