@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 /// While nothing changes, a segment says so this often, in milliseconds.
 const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
-const PAGE_BYTES: usize = 8 << 20;
+pub const PAGE_BYTES: usize = 8 << 20;
 /// So many are rendered, packed and uploaded at once.
 const PAGES_AT_ONCE: usize = 8;
 const LOST_END: &str = "finds that its store has lost or damaged the end of its log";

@@ -5,6 +5,7 @@
 //! before that was read, so a file that was missing, or a new root, is then looked for once more.
 
 use crate::format::{FORMAT, List, Object, Segment, Time, segment_path};
+use crate::segments::PAGE_BYTES;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_json::Raw;
@@ -18,7 +19,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt::Display, io, path::PathBuf, sync::Arc};
 
-/// However a store trickles or hangs, a call ends by then.
+/// However a store trickles or hangs, a call ends by then, unless it may carry megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const ZSTD_LEVEL: i32 = 3;
 pub const MARK: &str = "repository.json";
@@ -122,7 +123,9 @@ impl Store {
                 file => file?.bytes().await.map(Some),
             }
         };
-        self.call("reading", path, download).await
+        // The client of a bucket gives up after a silence by itself, and may be reading the largest of pages over a slow link.
+        let limit = if self.folder.is_some() { CALL_TIMEOUT } else { crate::uploads::most_for(PAGE_BYTES) };
+        self.call_within(limit, "reading", path, download).await
     }
 
     async fn get(&self, path: &str) -> Result<Option<Bytes>> {

@@ -18,7 +18,7 @@ const MOST_FOR_A_MEGABYTE: Duration = Duration::from_secs(128);
 /// The time of a smaller upload says little about the link.
 const TELLING_MEGABYTES: f64 = 0.1;
 
-/// The most time that the bytes of an upload can be given.
+/// The most time that so many bytes can be given, in either direction.
 pub fn most_for(bytes: usize) -> Duration {
     MOST_FOR_A_MEGABYTE.mul_f64(megabytes(bytes))
 }
