@@ -198,6 +198,7 @@ fn a_salvage_takes_the_record_that_most_replicas_have_logged_and_last_that_of_on
                 origin: Epoch(0),
                 sealed: EPOCH,
                 horizon: Epoch(0),
+                borne_out: Epoch(0),
                 epochs: BTreeMap::new(),
                 layout: Layout { partitionings: Vec::new(), groupings: Vec::new() },
                 last_index: INDEX,
