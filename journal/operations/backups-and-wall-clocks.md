@@ -47,6 +47,8 @@ If most clocks are wrong and stay so, times are by those clocks. Nothing in the 
 
 ### The logs of 0.9
 
+[A stricter rule](../bugs/v11-k13-one-gateways-clock-was-trusted.md) has replaced this one.
+
 They record no step, but have its traces: a gap between two times without the times of its epochs, and segments with the very same time. A jump and its correction cancel out, so halving cannot find them.
 To read a week's 600,000 segments would take twelve minutes at 20 ms and 16 at once. So a restore by time reads 4,000 on either side, and refuses all from a gap to the end of the standstill that follows.
 It also refuses an idle outage, which looks the same. It cannot see a clock that stayed ahead for longer than those segments, nor one whose correction was followed by no write until it had caught up.

@@ -190,7 +190,7 @@ fn ranges(base: &Manifest, samples: &[(usize, Segment)], eras: &[Era]) -> Vec<Ra
         (open.to, definitions) = (end, &segment.definitions);
     }
     all.push(open);
-    let doubtful = [timeline::stepped_times(eras), timeline::undated_times(&base.head, samples)].concat();
+    let doubtful = [timeline::stepped_times(eras), timeline::times_of_one_clock(&base.head, samples)].concat();
     for Range { from, to, untimed } in &mut all {
         untimed.extend(doubtful.iter().filter(|(after, before)| *after < to.1 && from.1 < *before));
         *untimed = timeline::joined(std::mem::take(untimed));

@@ -14,6 +14,8 @@ use std::ops::Range;
 pub const TOLERANCE: Time = 2000;
 /// A segment was held up if it came so many milliseconds after the last, which is longer than an idle log waits.
 pub const LONGEST_USUAL_SEGMENT: Time = 7000;
+/// Segments that were dated by one clock are trusted only if all have been read, which is done for so many.
+pub const MAX_BY_ONE_CLOCK: usize = 8000;
 /// The rates of two clocks differ by one part in so many at most.
 const DRIFT: Time = 50;
 
@@ -97,11 +99,19 @@ pub fn stepped_times(eras: &[Era]) -> Vec<Interval> {
     others.iter().map(|it| (it.from.1 - 1, it.to.1 + 1)).chain(skipped).chain(before).collect()
 }
 
-/// The times that are doubtful in segments without a log time. Their writer went by its own clock, and recorded no step.
+/// The times that are doubtful in the segments that were dated by one gateway's clock, as all were before cluster version 10.
 ///
-/// A step forward has left a gap between two times. After a step back, the segments kept their time until the clock had
-/// caught up with it, and all since the last gap may have been ahead.
-pub fn undated_times(base: &Head, samples: &[(usize, Segment)]) -> Vec<Interval> {
+/// A step forward has left a gap between two times, as an outage does. After a step back, the segments of 0.9 kept their time
+/// until the clock had caught up with it, but an idle log wrote none meanwhile. So a trace is taken to be undone by the next
+/// of the other kind, and all between the two is doubtful. So is all after a gap that is left, and all before a standstill.
+pub fn times_of_one_clock(base: &Head, samples: &[(usize, Segment)]) -> Vec<Interval> {
+    let (own, later) = samples.split_at(samples.iter().take_while(|(_, it)| it.is_by_one_clock()).count());
+    let Some(((first_place, first), (last_place, last))) = own.first().zip(own.last()) else { return Vec::new() };
+    let start = base.started.min(first.time) - 1;
+    let end = later.first().map(|(_, next)| next.time).into_iter().fold(last.time + 1, Time::max);
+    if last_place - first_place >= MAX_BY_ONE_CLOCK {
+        return vec![(start, end)];
+    }
     let mut doubtful = Vec::new();
     if let Some((_, first)) = samples.iter().find(|(_, it)| (it.after.next()..=it.epoch).contains(&base.epoch))
         && (first.log_time.is_none() || base.log_time.is_none())
@@ -109,27 +119,48 @@ pub fn undated_times(base: &Head, samples: &[(usize, Segment)]) -> Vec<Interval>
     {
         doubtful.push((base.started - 1, first.time));
     }
-    let (mut last_gap, mut stands_still) = (None, false);
-    for ((place, one), (next, other)) in samples.iter().zip(samples.iter().skip(1)) {
+    // The traces that have not been undone, of which only one list has any.
+    let (mut gaps, mut standstills) = (Vec::new(), Vec::new());
+    let mut stood_still = false;
+    for ((place, one), (next, other)) in samples.iter().zip(samples.iter().skip(1)).take(own.len()) {
+        let stands_still = other.log_time.is_none() && other.time == one.time;
+        let is_going_on = std::mem::replace(&mut stood_still, stands_still);
         if place + 1 < *next {
-            (last_gap, stands_still) = (None, false);
             continue;
         }
         let first_timed = other.interior.as_ref().and_then(|it| it.times.first()).map(|it| it.1);
-        if std::mem::take(&mut stands_still) {
-            doubtful.push((one.time - 1, other.time));
+        if is_going_on || stands_still {
+            let from = first_timed.filter(|_| stands_still).into_iter().fold(one.time - 1, Time::min);
+            doubtful.push((from, other.time + Time::from(stands_still)));
         }
-        if other.log_time.is_some() {
-            continue;
-        } else if other.time == one.time {
-            stands_still = true;
-            doubtful.push((last_gap.into_iter().chain(first_timed).fold(one.time - 1, Time::min), one.time + 1));
-        } else if other.time - one.time > LONGEST_USUAL_SEGMENT && first_timed.is_none() {
-            last_gap = Some(one.time);
-            doubtful.push((one.time, other.time));
+        // A later build records its steps, but another gateway may take over with a clock that is ahead. That shows as a step
+        // once the members' clocks are asked.
+        let is_checked = other.log_time.is_some() && (other.step.is_some() || !later.is_empty());
+        let logged = one.log_time.zip(other.log_time).map_or(0, |(one, other)| other.0 as Time - one.0 as Time);
+        if stands_still && !is_going_on {
+            match gaps.pop() {
+                Some(gap) => doubtful.push((gap, one.time)),
+                None => standstills.push(one.time),
+            }
+        } else if other.time - one.time - logged > LONGEST_USUAL_SEGMENT && first_timed.is_none() && !is_checked {
+            match standstills.pop() {
+                Some(standstill) => doubtful.push((standstill, other.time)),
+                None => gaps.push(one.time),
+            }
         }
     }
+    // The eras say what became of the clock once its steps were recorded.
+    let checked = own.iter().find(|(_, it)| it.log_time.is_some() && !later.is_empty()).map(|(_, it)| it.time);
+    doubtful.extend(gaps.into_iter().map(|gap| (gap, checked.filter(|&checked| gap < checked).unwrap_or(end))));
+    doubtful.extend(standstills.into_iter().map(|standstill| (start, standstill)));
     doubtful
+}
+
+impl Segment {
+    /// Whether its time is one gateway's, and not that of most members.
+    pub fn is_by_one_clock(&self) -> bool {
+        self.for_followers.is_none()
+    }
 }
 
 /// Sorts them, and joins those that overlap.

@@ -9,12 +9,10 @@ use epochal_dsl::json::{self, Object as Body};
 use epochal_model::{Epoch, IndexId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, future::ready};
+use std::{collections::BTreeSet, pin::pin};
 
 /// The clocks of one cluster's gateways are taken to differ by no more.
 const MAX_SKEW: Time = 60_000;
-/// Where a log records no steps of the clock, so many segments on either side of a time are searched for signs of one.
-const NEIGHBOURS: usize = 4000;
 
 #[derive(Clone, Copy)]
 pub enum Moment {
@@ -141,20 +139,28 @@ impl Coverage {
         Ok((epoch, unknown.start))
     }
 
-    /// Whether the segments around a place show that a clock whose steps were not recorded may have been wrong at a time.
+    /// Whether a time, which is that of a place, was told by one gateway's clock that may have been wrong.
     async fn is_doubtful(&self, store: &Store, place: usize, time: Time) -> Result<bool> {
-        let read = |reach: usize| {
-            let places = place.saturating_sub(reach)..self.afters.len().min(place + reach);
-            let read = move |place: usize| async move {
-                Result::Ok(store.sound_segment(&self.stream, self.afters[place]).await?.map(|it| (place, it)))
-            };
-            stream::iter(places).map(read).buffered(AT_ONCE).try_filter_map(|it| ready(Ok(it))).try_collect::<Vec<_>>()
-        };
-        let mut near = read(2).await?;
-        if near.iter().any(|(_, it)| it.log_time.is_none()) {
-            near = read(NEIGHBOURS).await?;
+        if !self.segment(store, place.saturating_sub(1)).await?.is_by_one_clock() {
+            return Ok(false);
         }
-        Ok(timeline::undated_times(&self.bases[0].head, &near).iter().any(|it| it.0 < time && time < it.1))
+        let read = |place: usize| async move {
+            Result::Ok(store.sound_segment(&self.stream, self.afters[place]).await?.map(|it| (place, it)))
+        };
+        let mut segments = pin!(stream::iter(0..self.afters.len()).map(read).buffered(AT_ONCE));
+        let mut first = Vec::new();
+        while let Some(next) = segments.try_next().await? {
+            // One that cannot be read may have had a trace.
+            let Some((place, segment)) = next.filter(|(place, _)| *place <= timeline::MAX_BY_ONE_CLOCK) else {
+                return Ok(true);
+            };
+            let is_last = !segment.is_by_one_clock();
+            first.push((place, segment));
+            if is_last {
+                break;
+            }
+        }
+        Ok(timeline::times_of_one_clock(&self.bases[0].head, &first).iter().any(|it| it.0 < time && time < it.1))
     }
 
     async fn origin(&self, store: &Store, epoch: Epoch) -> Result<Origin> {
