@@ -7,14 +7,14 @@ use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
-use epochal_dsl::params::Params;
+use epochal_dsl::params::{Params, parse_duration};
 use epochal_gateway::{Bookmark, Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
 use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -256,11 +256,14 @@ pub struct Deadline {
     timeout: OnceLock<Duration>,
     /// How large a write is known to be.
     bytes: AtomicUsize,
+    /// For how many milliseconds its body was arriving at a fair pace.
+    excused_ms: AtomicU64,
 }
 
 impl Clone for Deadline {
     fn clone(&self) -> Deadline {
-        Deadline { timeout: self.timeout.clone(), bytes: self.bytes.load(Relaxed).into(), ..*self }
+        let (bytes, excused_ms) = (self.bytes.load(Relaxed).into(), self.excused_ms.load(Relaxed).into());
+        Deadline { timeout: self.timeout.clone(), bytes, excused_ms, ..*self }
     }
 }
 
@@ -274,12 +277,12 @@ impl Deadline {
     pub fn start(unread: Duration) -> Deadline {
         let began = Instant::now();
         let now = WallTime(jiff::Timestamp::now().as_millisecond());
-        Deadline { arrived: began.checked_sub(unread).unwrap_or(began), now, timeout: OnceLock::new(), bytes: 0.into() }
+        Deadline { arrived: began.checked_sub(unread).unwrap_or(began), ..Deadline::at(now) }
     }
 
     /// For work that begins at this moment, on behalf of a request that arrived at some time of day.
     pub fn at(now: WallTime) -> Deadline {
-        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new(), bytes: 0.into() }
+        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new(), bytes: 0.into(), excused_ms: 0.into() }
     }
 
     /// The first call wins, so that the URL overrides the body.
@@ -287,9 +290,25 @@ impl Deadline {
         self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
     }
 
+    /// Takes the `timeout` of a URL. A write by a query that gives exactly `1m` has none: that is OpenSearch's default wait
+    /// for a batch's shards, which Java's client sends on behalf of people who never chose it.
+    pub fn take_from(&self, path: &str, params: &mut Params) -> Result<()> {
+        let Some(given) = params.take("timeout") else { return Ok(()) };
+        let endpoint = path.trim_end_matches('/').rsplit('/').next();
+        if given != "1m" || !matches!(endpoint, Some("_update_by_query" | "_delete_by_query" | "_reindex")) {
+            self.set(parse_duration("timeout", &given)?);
+        }
+        Ok(())
+    }
+
     /// Lengthens the default timeout of a write that has at least so many bytes.
     pub fn allow_for(&self, bytes: usize) {
         self.bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// Leaves so much of the time of its upload out of the default timeout.
+    pub fn excuse(&self, time: Duration) {
+        self.excused_ms.store(time.as_millis() as u64, Relaxed);
     }
 
     /// How much longer the work may take.
@@ -299,7 +318,8 @@ impl Deadline {
 
     fn time_for_work(&self) -> Duration {
         let more = Duration::from_secs((self.bytes.load(Relaxed) / BYTES_FOR_A_SECOND) as u64);
-        let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT + more);
+        let excused = Duration::from_millis(self.excused_ms.load(Relaxed));
+        let timeout = self.timeout.get().copied().unwrap_or((DEFAULT_TIMEOUT + more + excused).min(MAX_TIMEOUT));
         timeout - TIME_TO_REPLY.min(timeout / 10)
     }
 
@@ -337,6 +357,18 @@ fn a_large_write_has_more_time_unless_it_names_its_own_and_keeps_some_back() {
     };
     assert_eq!([left(None, 0), left(None, 100_000_000)], [4990, 27_790]);
     assert_eq!([left(Some(1500), 100_000_000), left(Some(410), 100_000_000)], [1290, 300]);
+}
+
+#[test]
+fn only_a_default_timeout_leaves_out_an_upload_and_javas_minute_is_a_default() {
+    let left = |path, query| {
+        let deadline = Deadline { arrived: Instant::now() + MAX_TIMEOUT, ..Deadline::at(WallTime(0)) };
+        deadline.take_from(path, &mut Params::parse(query).unwrap()).unwrap();
+        deadline.excuse(Duration::from_secs(20));
+        deadline.left().as_millis()
+    };
+    assert_eq!([left("/_bulk", ""), left("/_bulk", "timeout=1m")], [24_990, 59_990]);
+    assert_eq!([left("/_reindex", "timeout=1m"), left("/_reindex", "timeout=60s")], [24_990, 59_990]);
 }
 
 #[test]

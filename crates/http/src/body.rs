@@ -27,6 +27,10 @@ const GZIP_STRETCH: Duration = Duration::from_millis(5);
 
 /// How often a write that is still arriving is given the time for what has come of it.
 const PAUSE_BETWEEN_MEASURES: Duration = Duration::from_millis(250);
+/// A default timeout does not run while a body arrives at 10 KB a second or more.
+const LONGEST_WAIT_FOR_A_BYTE: Duration = Duration::from_micros(100);
+/// A compressed body is inflated and let go in parts, so many to the largest body. A key's share holds one beside that body.
+const COMPRESSED_PARTS: usize = 8;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Counts the bytes of the bodies in memory.
@@ -44,7 +48,7 @@ impl Budget {
     /// For what is restored. It has room for the largest document and its action, however small the node is.
     pub fn for_one_document() -> Budget {
         let bytes = MAX_SOURCE_BYTES + FREE_BYTES;
-        Budget { for_one: bytes, for_all: Shares::new(bytes, 1) }
+        Budget { for_one: bytes, for_all: Shares::new(bytes + 2 * bytes / COMPRESSED_PARTS, 1) }
     }
 
     fn charge(&self, key: KeyId) -> Charge<'_> {
@@ -84,11 +88,13 @@ pub struct Upload {
     rest: Option<Incoming>,
     /// Whether it has more time for its size.
     is_of_write: bool,
+    /// How many bytes have come.
+    arrived: usize,
 }
 
 impl Upload {
     pub fn new(body: Incoming, is_of_write: bool) -> Upload {
-        Upload { rest: Some(body).filter(|body| !body.is_end_stream()), is_of_write }
+        Upload { rest: Some(body).filter(|body| !body.is_end_stream()), is_of_write, arrived: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -109,27 +115,41 @@ impl Upload {
         deadline: &Deadline,
         note_end: impl FnOnce(),
     ) -> Result<(Bytes, Charge<'a>)> {
-        let mut inflater = is_gzip(headers)?.then(Inflater::new);
+        let mut inflater = is_gzip(headers)?.then(|| Inflater::new(budget.charge(key)));
         let (mut body, mut charge, declared) = (Vec::new(), budget.charge(key), self.declared_bytes());
-        loop {
-            let left = deadline.left_beside(declared.max(body.len()));
-            let stretch = timeout(left.min(PAUSE_BETWEEN_MEASURES), self.collect(&mut body, declared, &mut charge));
-            if let Ok(collected) = stretch.await {
-                break collected?;
-            } else if left <= PAUSE_BETWEEN_MEASURES {
+        if declared > budget.for_one {
+            return Err(budget.too_large());
+        }
+        let enough = if inflater.is_some() { budget.for_one / COMPRESSED_PARTS } else { usize::MAX };
+        let (mut waited, mut excused) = (Duration::ZERO, Duration::ZERO);
+        while self.rest.is_some() {
+            let (before, pause) = (self.arrived, self.time_left(declared, deadline).min(PAUSE_BETWEEN_MEASURES));
+            match timeout(pause, self.collect(&mut body, (declared, enough), &mut charge)).await {
+                Ok(collected) => collected?,
+                // A pause that took longer than was meant is this gateway's fault, and no reason for a client to wait.
+                Err(_) => waited += pause,
+            }
+            // No time is saved up, so a body that stalls has only its timeout from then on.
+            excused = waited.min(excused + LONGEST_WAIT_FOR_A_BYTE * (self.arrived - before) as u32);
+            deadline.excuse(excused);
+            if self.rest.is_none() {
+                break;
+            } else if self.time_left(declared, deadline).is_zero() {
                 let reason = "the request's body did not arrive within its [timeout]";
                 return Err(ErrorKind::Unavailable.because(reason).into());
-            } else if self.is_of_write {
-                if let Some(inflater) = &mut inflater {
-                    Box::pin(inflater.catch_up(&body, false, &mut charge, aside, deadline)).await?;
-                }
+            }
+            if let Some(inflater) = inflater.as_mut().filter(|_| self.is_of_write || body.len() >= enough) {
+                Box::pin(inflater.take(&body, false, aside, deadline)).await?;
+                (body, charge) = (Vec::new(), budget.charge(key));
+            }
+            if self.is_of_write {
                 deadline.allow_for(inflater.as_ref().map_or(body.len(), |inflater| inflater.body.len()));
             }
         }
         note_end();
-        if let Some(mut inflater) = inflater.filter(|_| !body.is_empty()) {
-            Box::pin(inflater.catch_up(&body, true, &mut charge, aside, deadline)).await?;
-            body = inflater.body;
+        if let Some(mut inflater) = inflater.filter(|_| self.arrived > 0) {
+            Box::pin(inflater.take(&body, true, aside, deadline)).await?;
+            (body, charge) = (inflater.body, inflater.charge);
         }
         if self.is_of_write {
             deadline.allow_for(body.len());
@@ -141,17 +161,30 @@ impl Upload {
         Ok((body, charge))
     }
 
-    /// Adds the rest of the body to what has come. It loses nothing if it is dropped.
-    async fn collect(&mut self, body: &mut Vec<u8>, declared: usize, charge: &mut Charge<'_>) -> Result<()> {
+    fn time_left(&self, declared: usize, deadline: &Deadline) -> Duration {
+        deadline.left_beside(declared.max(self.arrived))
+    }
+
+    /// Adds the rest of the body to what has come, or stops once that is `enough`. It loses nothing if it is dropped.
+    async fn collect(
+        &mut self,
+        body: &mut Vec<u8>,
+        (declared, enough): (usize, usize),
+        charge: &mut Charge<'_>,
+    ) -> Result<()> {
         let Some(rest) = &mut self.rest else { return Ok(()) };
-        if declared > charge.budget.for_one {
-            return Err(charge.budget.too_large());
-        }
         while let Some(frame) = rest.frame().await {
             let frame = frame.map_err(|error| Failure::illegal(format!("the request's body is broken: {error}")))?;
             let more = frame.data_ref().map_or(&[][..], |data| data);
+            self.arrived += more.len();
+            if self.arrived > charge.budget.for_one {
+                return Err(charge.budget.too_large());
+            }
             make_room(body, more.len(), declared);
             charge.append(body, more)?;
+            if body.len() >= enough {
+                return Ok(());
+            }
         }
         self.rest = None;
         Ok(())
@@ -189,32 +222,23 @@ fn is_gzip(headers: &HeaderMap) -> Result<bool> {
 }
 
 /// Decompresses a body, in as many instalments as its caller likes.
-struct Inflater {
+struct Inflater<'a> {
     decoder: MultiGzDecoder<Vec<u8>>,
-    /// How many compressed bytes it has been through.
-    read: usize,
     body: Vec<u8>,
+    charge: Charge<'a>,
 }
 
-impl Inflater {
-    fn new() -> Box<Inflater> {
-        Box::new(Inflater { decoder: MultiGzDecoder::new(Vec::new()), read: 0, body: Vec::new() })
+impl<'a> Inflater<'a> {
+    fn new(charge: Charge<'a>) -> Box<Inflater<'a>> {
+        Box::new(Inflater { decoder: MultiGzDecoder::new(Vec::new()), body: Vec::new(), charge })
     }
 
     /// What a byte costs to inflate is not known beforehand: it may become a thousand, or be an empty block, which makes
     /// nothing and takes as long. So the work is cut up by the input and by the clock.
-    async fn catch_up(
-        &mut self,
-        compressed: &[u8],
-        is_whole: bool,
-        charge: &mut Charge<'_>,
-        aside: &Aside,
-        deadline: &Deadline,
-    ) -> Result<()> {
+    async fn take(&mut self, compressed: &[u8], is_last: bool, aside: &Aside, deadline: &Deadline) -> Result<()> {
         let broken = |error| Failure::illegal(format!("the request's body is not valid gzip: {error}"));
         let late = || ErrorKind::TimedOut.because("the request's body was not decompressed within its [timeout]");
-        let Inflater { decoder, read, body } = self;
-        let compressed = &compressed[std::mem::replace(read, compressed.len())..];
+        let Inflater { decoder, body, charge } = self;
         let mut slices = compressed.chunks(GZIP_SLICE_BYTES);
         // Tells whether it has come to the end.
         let mut stretch = || -> Result<bool> {
@@ -223,7 +247,7 @@ impl Inflater {
                 let slice = slices.next();
                 match slice {
                     Some(slice) => decoder.write_all(slice).map_err(broken)?,
-                    None if is_whole => decoder.try_finish().map_err(broken)?,
+                    None if is_last => decoder.try_finish().map_err(broken)?,
                     None => {}
                 }
                 charge.append(body, decoder.get_ref())?;
@@ -259,9 +283,10 @@ mod tests {
         let deadline = Deadline::start(Duration::ZERO);
         deadline.set(Duration::MAX);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        let (mut inflater, mut charge) = (Inflater::new(), budget.charge(KeyId::ANYONE));
-        for (arrived, is_whole) in [(&compressed[..compressed.len() / 3], false), (compressed, true)] {
-            runtime.block_on(inflater.catch_up(arrived, is_whole, &mut charge, &Aside::default(), &deadline))?;
+        let mut inflater = Inflater::new(budget.charge(KeyId::ANYONE));
+        let (first, last) = compressed.split_at(compressed.len() / 3);
+        for (part, is_last) in [(first, false), (last, true)] {
+            runtime.block_on(inflater.take(part, is_last, &Aside::default(), &deadline))?;
         }
         Ok(inflater.body)
     }
