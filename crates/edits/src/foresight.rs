@@ -161,6 +161,10 @@ pub(crate) fn look_closely<T: Default>(
         let leave = |bytes: usize| meter.charge(KEYS_AT_A_GLANCE * paths + 2 * bytes);
         let mut discovery = Discovery::new(schema).without_rules(lacks_rules);
         if discovery.may_grow_by(source, &leave) {
+            // No gateway maps the fields of a source that is too large, so to send it again would be in vain.
+            if head.cluster_version.0 >= ClusterVersion::V11 {
+                check_size(source)?;
+            }
             meter.charge(8 * schema.weight())?;
             found = look(discovery, &leave)?;
         }
