@@ -3,6 +3,7 @@
 //! The catalog forgets what was replaced within seconds, and the change logs have only documents. With this, a backup that
 //! has been held up still learns the definitions and the time of each epoch.
 
+use epochal_compat::Since;
 use epochal_model::{Alias, Epoch, Index, IndexId, IndexTemplate, LogTime, TemplateKind};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub struct FormerIndex {
     pub is_unfinished: bool,
     /// Whether a restore had yet to reveal it.
     pub is_hidden: bool,
+    /// The names that its fill had reserved for aliases, if they are known.
+    pub reserved: Since<11, Option<Vec<String>>>,
 }
 
 /// What has happened after some epoch.

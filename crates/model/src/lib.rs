@@ -89,9 +89,9 @@ pub use pattern::Pattern;
 pub use positions::{Position, PositionCode, TaggedWord};
 pub use precision::{Precision, histogram_bucket};
 pub use query::{
-    Bool, Bucket, BucketOrder, Delegated, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, PhrasePrefix, Query, Search,
-    SortBy, SortKey, SortMode, SourceFilter, Surveyed, TermsAggregation, TermsResult, Total, Value, WeighedPhrase,
-    Weight,
+    Bool, Bucket, BucketOrder, Completed, Delegated, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, PhrasePrefix, Query,
+    Search, SortBy, SortKey, SortMode, SourceFilter, Surveyed, TermsAggregation, TermsResult, Total, Value,
+    WeighedPhrase, Weight,
 };
 pub use recursion::recursive;
 pub use schema::{

@@ -82,6 +82,8 @@ pub enum Query {
     Delegated(Box<Delegated>),
     /// A `knn`. No group is sent it.
     Nearest(Box<crate::Nearest>),
+    /// What the engine makes of a [`PhrasePrefix`] of one stretch, from cluster version 11. No group is sent it.
+    Completed(Box<Completed>),
 }
 
 /// A query on one field of a `search_as_you_type` that is answered by another, as in OpenSearch.
@@ -108,7 +110,34 @@ pub struct PhrasePrefix {
     pub completions: usize,
 }
 
+/// A phrase of one stretch, whose readings are the completions of unfinished ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Completed {
+    /// A text.
+    pub field: FieldId,
+    /// Its readings.
+    pub stretch: Stretch,
+    /// See [`WeighedPhrase::origins`].
+    pub origins: Vec<u32>,
+}
+
 impl PhrasePrefix {
+    /// The same as [`finished`](Self::finished) gives, if that would count an occurrence once for each of its completions. In
+    /// Lucene, only those of a lone prefix count apart.
+    pub fn completed(&self, completions: &[Vec<String>]) -> Option<Completed> {
+        let each = || self.endings().map(|(whole, _)| whole).zip(completions);
+        each().find(|(whole, words)| self.stretches.len() == 1 && !whole.is_empty() && words.len() > 1)?;
+        let (mut stretch, mut origins) = (Stretch::new(), Vec::new());
+        for (whole, words) in each() {
+            let first = stretch.len();
+            for word in words {
+                origins.push(if whole.is_empty() { stretch.len() } else { first } as u32);
+                stretch.push([whole, &[Some(word.clone())]].concat());
+            }
+        }
+        Some(Completed { field: self.field, stretch, origins })
+    }
+
     /// The readings of its last stretch, each as its whole words and its prefix.
     pub fn endings(&self) -> impl Iterator<Item = (&[Option<String>], &String)> {
         self.stretches.last().into_iter().flatten().filter_map(|reading| {
@@ -166,6 +195,9 @@ pub struct WeighedPhrase {
     pub shares_positions: Since<9, bool>,
     /// That of its words together.
     pub weight: Weight,
+    /// A number for each reading of the first stretch, or none at all. Neighbours with the same number complete one unfinished
+    /// reading, and make one occurrence where several of them begin.
+    pub origins: Since<11, Vec<u32>>,
 }
 
 /// Matches the documents that have all of some words of a phrase, with the highest score that the phrase can have in each.

@@ -2,7 +2,7 @@
 
 use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Placement, Regrouping, Seq, Split, Term};
 use crate::{MappingOptions, Variety};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
@@ -445,6 +445,11 @@ pub enum FieldOption {
     WrapsPoints,
     /// Of a [`Variety::Vector`].
     Vector(Since<10, crate::VectorOptions>),
+    /// A date may have a year with a sign or with more digits, and an offset with seconds. The coordinator gives this to new
+    /// fields from cluster version 11. An older one cannot have it, since `IgnoreMalformed` may have left such values out.
+    TakesRareDates,
+    /// The `term_vector` of a text, which has no effect. From cluster version 11.
+    TermVector(String),
 }
 
 impl Field {
@@ -526,20 +531,27 @@ impl Field {
     }
 
     /// Adds all such options. No document may have been indexed with it yet.
-    pub fn give_rules_of_new_field(&mut self) {
+    pub fn give_rules_of_new_field(&mut self, version: ClusterVersion) {
         self.give_present_rules();
-        use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies, WrapsPoints};
-        self.options.retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings | WrapsPoints));
+        use FieldOption::{CountsDistinctWords, FollowsReadings, NoFrequencies, TakesRareDates, WrapsPoints};
+        self.options
+            .retain(|option| !matches!(option, CountsDistinctWords | FollowsReadings | WrapsPoints | TakesRareDates));
         self.options.extend(self.has(&NoFrequencies).then_some(CountsDistinctWords));
         self.options.extend(matches!(self.variety(), Some(Variety::Shingles(_))).then_some(FollowsReadings));
         self.options.extend((self.kind == FieldKind::GeoPoint).then_some(WrapsPoints));
+        self.options.extend((self.kind == FieldKind::Date && version >= ClusterVersion::V11).then_some(TakesRareDates));
     }
 
     /// Leaves only the options that a client has given.
     pub fn forget_present_rules(&mut self) {
-        use FieldOption::{CountsDistinctWords, EmptyIsNull, FollowsReadings, TakesDottedKeys, WrapsPoints};
+        use FieldOption::{
+            CountsDistinctWords, EmptyIsNull, FollowsReadings, TakesDottedKeys, TakesRareDates, WrapsPoints,
+        };
         self.options.retain(|it| {
-            !matches!(it, EmptyIsNull | TakesDottedKeys | CountsDistinctWords | FollowsReadings | WrapsPoints)
+            !matches!(
+                it,
+                EmptyIsNull | TakesDottedKeys | CountsDistinctWords | FollowsReadings | WrapsPoints | TakesRareDates
+            )
         });
     }
 

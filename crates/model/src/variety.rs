@@ -171,6 +171,7 @@ impl FieldOption {
                 | FieldOption::IndexPhrases
                 | FieldOption::IndexPrefixes(..)
                 | FieldOption::NoFrequencies
+                | FieldOption::TermVector(_)
         )
     }
 }

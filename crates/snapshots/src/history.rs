@@ -4,6 +4,7 @@ use crate::format::{Definition, Definitions, Former, Object, Replaced, SavedTemp
 use crate::mappings::reserved_aliases;
 use crate::store::Store;
 use epochal_api::{backup_definition, backup_scripts, backup_templates};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_dsl::failure::Result;
 use epochal_gateway::{FormerIndex, Reader, Revision};
 use epochal_json::Raw;
@@ -27,11 +28,13 @@ impl Replacements {
     /// For the segment from an epoch to the reader's, given the revisions since.
     pub fn find(reader: &Reader, indexes: &[Arc<Index>], after: Epoch, revisions: &[Arc<Revision>]) -> Replacements {
         let unfinished = reader.unfinished();
+        let reserved = (reader.cluster_version() >= ClusterVersion::V11).then(|| reader.reservations());
         let state_of = |index: &Arc<Index>| FormerIndex {
             index: index.clone(),
             aliases: reader.aliases().filter(|it| it.1 == index.id).map(|it| it.0.clone()).collect(),
             is_unfinished: unfinished.contains(&index.id),
             is_hidden: reader.is_hidden(index),
+            reserved: Since(reserved.as_ref().map(|all| all.get(&index.id).cloned().unwrap_or_default())),
         };
         let mut found = Replacements::default();
         // For each index, the last epoch that is dealt with.
@@ -71,8 +74,10 @@ impl Replacements {
         self.revisions.is_empty()
     }
 
-    pub fn has_unfinished_index(&self) -> bool {
-        self.revisions.iter().flat_map(|it| &it.indexes).flat_map(|(_, former)| former).any(|it| it.is_unfinished)
+    /// Whether it has an unfinished index from before cluster version 11, whose reserved names the history does not say.
+    pub fn lacks_reservations(&self) -> bool {
+        let mut formers = self.revisions.iter().flat_map(|it| &it.indexes).flat_map(|(_, former)| former);
+        formers.any(|it| it.is_unfinished && it.reserved.0.is_none())
     }
 
     pub async fn save(
@@ -97,13 +102,15 @@ impl Replacements {
     }
 }
 
-/// What a revision has replaced, with the fields that the mappings had at an epoch before it.
-fn print(revision: &Revision, epoch: Epoch, reserved: &Reservations, copies: usize) -> Vec<Former> {
-    let define = |FormerIndex { mut index, aliases, is_unfinished, is_hidden }| {
+/// What a revision has replaced, with the fields that the mappings had at an epoch before it. An unfinished index whose
+/// reserved names it does not say gets those that are `presumed`.
+fn print(revision: &Revision, epoch: Epoch, presumed: &Reservations, copies: usize) -> Vec<Former> {
+    let define = |FormerIndex { mut index, aliases, is_unfinished, is_hidden, reserved }| {
         if let Some(extent) = index.schema.extent_at(epoch) {
             Arc::make_mut(&mut index).schema.truncate(extent);
         }
-        let reserved = if is_unfinished { reserved } else { &Reservations::new() };
+        let names = reserved.0.or_else(|| presumed.get(&index.id).filter(|_| is_unfinished).cloned());
+        let reserved = &Reservations::from_iter(names.filter(|it| !it.is_empty()).map(|names| (index.id, names)));
         let body =
             backup_definition(&index, aliases.iter().map(|alias| (alias, index.id)), reserved, copies).to_string();
         (

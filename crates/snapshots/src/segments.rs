@@ -214,8 +214,7 @@ pub async fn save(
     let replaced = async {
         let Some(replacements) = survey.replacements.as_ref().filter(|_| !lacks_changes) else { return Ok(Vec::new()) };
         let mut reserved = survey.definitions.reservations();
-        // The coordinator's history does not say what a fill had reserved that has ended since.
-        if let Some((_, earlier)) = end.definitions.as_ref().filter(|_| replacements.has_unfinished_index()) {
+        if let Some((_, earlier)) = end.definitions.as_ref().filter(|_| replacements.lacks_reservations()) {
             reserved.extend(Definitions::load(store, earlier).await.iter().flat_map(Definitions::reservations));
         }
         replacements.save(store, &folder, &reserved, step.gateway().copies()).await

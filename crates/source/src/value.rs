@@ -3,7 +3,7 @@
 use crate::date::{self, Date, Round};
 use crate::decimal::Decimal;
 use crate::excerpt;
-use epochal_model::{Error, ErrorKind, Field, FieldKind, GeoPoint, Precision, number};
+use epochal_model::{Error, ErrorKind, Field, FieldKind, FieldOption, GeoPoint, Precision, number};
 use jiff::tz::TimeZone;
 use serde_json::Value as Json;
 use std::borrow::Cow;
@@ -16,6 +16,7 @@ pub struct Notation<'a> {
     date_format: Option<&'a str>,
     /// Only if its kind does not say it.
     precision: Option<Precision>,
+    takes_rare_dates: bool,
 }
 
 impl From<FieldKind> for Notation<'_> {
@@ -27,14 +28,14 @@ impl From<FieldKind> for Notation<'_> {
 impl<'a> From<&'a Field> for Notation<'a> {
     #[inline]
     fn from(field: &'a Field) -> Self {
-        Notation { kind: field.kind, date_format: field.date_format(), precision: coarser_precision(field) }
+        Notation { precision: coarser_precision(field), ..Notation::new(field.kind, field.date_format()) }
     }
 }
 
 impl<'a> Notation<'a> {
     /// For a field's kind, and its format if it has one.
     pub fn new(kind: FieldKind, date_format: Option<&'a str>) -> Notation<'a> {
-        Notation { kind, date_format, precision: None }
+        Notation { kind, date_format, precision: None, takes_rare_dates: true }
     }
 
     /// With another format for dates, if one is given.
@@ -46,10 +47,13 @@ impl<'a> Notation<'a> {
     /// Reads a date by the first format that fits.
     #[inline]
     pub fn parse_date(self, text: &str, round: Round) -> Result<Date, Error> {
-        match self.date_format {
-            None => date::parse(text, round).ok_or_else(|| not_a_date(text, date::FORMAT)),
-            Some(format) => date::parse_in(format, text, round).ok_or_else(|| not_a_date(text, format)),
-        }
+        let usual = match self.date_format {
+            None => date::parse(text, round),
+            Some(format) => date::parse_in(format, text, round),
+        };
+        let format = self.date_format.unwrap_or(date::FORMAT);
+        let rare = || self.takes_rare_dates.then(|| date::parse_rare_in(format, text, round))?;
+        usual.or_else(rare).ok_or_else(|| not_a_date(text, format))
     }
 
     /// Writes a date in the first format, as the clocks of a zone show it.
@@ -157,6 +161,10 @@ pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
                 return Err(unfit(text, &format!("is out of range for {bits} bits")));
             }
             Ok(Some(if floor < 0 { ceiling } else { floor }))
+        }
+        FieldKind::Date => {
+            let notation = Notation { takes_rare_dates: field.has(&FieldOption::TakesRareDates), ..field.into() };
+            Ok(Some(notation.parse_date(text, Round::Down)?.millis))
         }
         _ => match coarser_precision(field) {
             Some(precision) => rounded(precision, text).map(Some),

@@ -76,6 +76,7 @@ pub(crate) fn read_parameter(schema: &Schema, field: &mut Field, parameter: &str
             field.options.push(FieldOption::Similarity(show(value)));
         }
         ("index_options", _) if is_text && value == "docs" => field.options.push(FieldOption::NoFrequencies),
+        ("term_vector", _) if is_text => field.options.push(FieldOption::TermVector(show(value))),
         ("index_prefixes", None) if is_text && value.is_null() => {}
         ("index_prefixes", None) if is_text => {
             let is_plain = as_object(value, parameter)?.keys().all(|key| ["min_chars", "max_chars"].contains(&&**key));
@@ -186,6 +187,7 @@ pub(crate) fn render_parameters(schema: &Schema, field: &Field, definition: &mut
     for option in &field.options {
         match option {
             FieldOption::Similarity(name) => definition["similarity"] = name.as_str().into(),
+            FieldOption::TermVector(parts) => definition["term_vector"] = parts.as_str().into(),
             FieldOption::NoFrequencies => definition["index_options"] = "docs".into(),
             FieldOption::IndexPrefixes(min, max) => {
                 definition["index_prefixes"] = json!({"min_chars": min, "max_chars": max});

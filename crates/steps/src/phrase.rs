@@ -31,12 +31,13 @@ pub struct NumberedPhrase {
     stretches: Vec<Vec<Vec<Option<u32>>>>,
     slop: u32,
     shares_positions: Since<9, bool>,
+    origins: Since<11, Vec<u32>>,
 }
 
 impl NumberedPhrase {
     pub fn new(
         index: &Index,
-        WeighedPhrase { field, stretches, slop, shares_positions, .. }: &WeighedPhrase,
+        WeighedPhrase { field, stretches, slop, shares_positions, origins, .. }: &WeighedPhrase,
     ) -> NumberedPhrase {
         let mut numbers = BTreeMap::from_iter(stretches.iter().flatten().flatten().flatten().map(|word| (word, 0)));
         numbers.values_mut().zip(0..).for_each(|(number, place)| *number = place);
@@ -48,6 +49,7 @@ impl NumberedPhrase {
             stretches: stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect(),
             slop: *slop,
             shares_positions: *shares_positions,
+            origins: origins.clone(),
         }
     }
 
@@ -140,7 +142,7 @@ impl<'a> Matcher<'a> {
         self.starts.dedup();
         self.work += words.len() + self.starts.len() * self.comparisons;
         let has = |position: usize, word: &u32| words.binary_search(&(Position(position as u32), *word)).is_ok();
-        occurrences(&self.phrase.stretches, has, self.starts.iter().copied()).count()
+        occurrences(&self.phrase.stretches, &self.phrase.origins.0, has, self.starts.iter().copied()).count()
     }
 
     fn with_slop(&mut self, words: &[(Position, u32)], slop: usize) -> f32 {
@@ -156,9 +158,10 @@ impl<'a> Matcher<'a> {
 
 /// Where a text has a phrase that begins at one of `starts`, given whether it `has` a word at a position. A gap in the
 /// phrase stands for any word. As in Lucene, each reading of the first stretch makes an occurrence of its own, which ends
-/// as soon as it can.
+/// as soon as it can, unless their [`origins`](WeighedPhrase::origins) are the same.
 pub fn occurrences<'a, W>(
     stretches: &'a [Vec<Vec<Option<W>>>],
+    origins: &'a [u32],
     has: impl Fn(usize, &W) -> bool + Copy + 'a,
     starts: impl Iterator<Item = usize> + 'a,
 ) -> impl Iterator<Item = Range<usize>> + 'a {
@@ -169,7 +172,10 @@ pub fn occurrences<'a, W>(
         stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
     };
     let beginnings = starts.flat_map(move |start| {
-        stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
+        let fitting = stretches.iter().take(1).flatten().enumerate().filter(move |(_, reading)| fits(reading, start));
+        let mut last = None;
+        let is_new = move |(place, _): &(usize, _)| origins.get(*place).is_none_or(|it| last.replace(it) != Some(it));
+        fitting.filter(is_new).map(move |(_, reading)| start..start + reading.len())
     });
     let mut ends = Vec::new();
     let mut next_ends = Vec::new();

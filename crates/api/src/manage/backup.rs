@@ -156,6 +156,7 @@ pub(super) fn request_for<'a>(
     let own = aliases.filter(|&(_, id)| id == index.id);
     let own = Vec::from_iter(own.map(|(alias, _)| alias));
     let mut definition = indexes::description(&own, index, copies, Part::All);
+    definition["settings"] = super::settings::as_they_are(index, copies);
     if let Some(settings) = definition["settings"]["index"].as_object_mut() {
         settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
         let rules = index.schema.analyzers.rules().and_then(super::settings::saved_rules);

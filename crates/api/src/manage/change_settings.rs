@@ -1,7 +1,8 @@
 //! `PUT _settings` and `PUT _block`.
 
 use super::settings::{
-    Changes, Flat, analyzers, check_similarities, flatten, is_final, is_in, lost_similarities, reset,
+    Changes, Flat, analyzers, check_similarities, flatten, is_final, is_in, lost_similarities, note_asked_numbers,
+    reset,
 };
 use super::{definition, indexes};
 use crate::names;
@@ -29,6 +30,9 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     }
     let mut settings = flatten("settings", body)?;
     super::versions::check_settings(&request, &settings).await?;
+    if settings.contains_key("number_of_replicas") && request.analysis_rules().await? >= AnalysisRules::V11 {
+        note_asked_numbers(&mut settings, request.gateway.copies());
+    }
     // Libraries send what differs from what they asked for, as it does if they asked for one shard.
     let shards = settings.remove("number_of_shards").map(|count| json::count("number_of_shards", count)).transpose()?;
     let shards = shards.map(|count| definition::shards_for(count, request.warnings)).transpose()?;

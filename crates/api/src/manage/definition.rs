@@ -113,6 +113,10 @@ impl Draft {
         alias_definitions::drop_routings(aliases.iter_mut().filter(|_| is_from_old_template), warnings);
         // It could not be filled otherwise.
         settings.retain(|name, _| !(is_restored && Schema::WRITE_BLOCKS.contains(&name.as_str())));
+        let shows_what_is_asked = rules >= AnalysisRules::V11;
+        if shows_what_is_asked {
+            settings::note_asked_numbers(&mut settings, copies);
+        }
         let mut sharding = Sharding::default();
         if let Some(shards) = settings.remove("number_of_shards") {
             sharding.shards = shards_for(json::count("number_of_shards", shards)?, warnings)?;
@@ -142,7 +146,15 @@ impl Draft {
         }
         let mut mappings = mappings.unwrap_or_else(|| json!({}));
         let has_defaults = settings::gives_defaults(&schema);
-        idle_options::remove(&mut mappings, idle_options::Context { warnings, is_from_old_template, has_defaults });
+        idle_options::remove(
+            &mut mappings,
+            idle_options::Context {
+                warnings,
+                is_from_old_template,
+                has_defaults,
+                keeps_term_vectors: shows_what_is_asked,
+            },
+        );
         let schema =
             in_proportion_to(work_of_reading(&mappings), || epochal_source::parse_mapping_into(schema, &mappings));
         if let Err(error) = obstacles.finish() {

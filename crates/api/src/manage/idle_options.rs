@@ -15,6 +15,16 @@ const TUNING: [&str; 7] = [
     "term_vector",
 ];
 
+/// Its values other than `no`. A text keeps them, since Hibernate Search does not start on an index that lacks what it asked for.
+const TERM_VECTORS: [&str; 6] = [
+    "yes",
+    "with_positions",
+    "with_offsets",
+    "with_positions_offsets",
+    "with_positions_payloads",
+    "with_positions_offsets_payloads",
+];
+
 /// Of a field or an object, with the value that says what happens anyway. Some clients spell out every default.
 const FIELD_DEFAULTS: [(&str, &str); 6] = [
     ("boost", "1"),
@@ -42,6 +52,8 @@ pub struct Context<'a> {
     pub is_from_old_template: bool,
     /// Whether the index's settings give fields other defaults.
     pub has_defaults: bool,
+    /// It is so from cluster version 11.
+    pub keeps_term_vectors: bool,
 }
 
 /// Refuses those that would change a score in OpenSearch. It is only for what a client sends now, since the templates and
@@ -95,6 +107,7 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
     let kind = field.get("type").and_then(Json::as_str).unwrap_or(default_type);
     let takes_prefixes = kind == "text" || kind == DYNAMIC_TYPE;
     let is_text = takes_prefixes || kind == "search_as_you_type";
+    let keeps_term_vector = context.keeps_term_vectors && is_text && kind != DYNAMIC_TYPE;
     let is_vector = kind == "knn_vector";
     let has_norms = !(kind == DYNAMIC_TYPE && context.is_from_old_template);
     let too_old = |option: &str| format!("[{option}] is not kept, since the template is older than that option");
@@ -119,6 +132,10 @@ fn remove_from_field(field: &mut Map<String, Json>, default_type: &str, context:
                 context
                     .warnings
                     .add(&format!("[{option}] is kept, but has no effect here other than by a [space_type]"));
+                return true;
+            }
+            ("term_vector", given) if keeps_term_vector && TERM_VECTORS.contains(&given) => {
+                context.warnings.add("[term_vector] is kept, but has no effect here");
                 return true;
             }
             _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),
@@ -154,7 +171,15 @@ fn options_are_removed_at_any_depth_and_fields_of_the_same_names_stay() {
             "fields": {"raw": {"type": "keyword", "eager_global_ordinals": true}},
         }}}},
     });
-    remove(&mut mappings, Context { warnings: &Warnings::default(), is_from_old_template: false, has_defaults: false });
+    remove(
+        &mut mappings,
+        Context {
+            warnings: &Warnings::default(),
+            is_from_old_template: false,
+            has_defaults: false,
+            keeps_term_vectors: false,
+        },
+    );
     let norms = json!({"type": "text", "coerce": false, "fields": {"raw": {"type": "keyword"}}});
     let expected = json!({
         "dynamic_templates": [{"all": {"mapping": {"type": "keyword"}}}],

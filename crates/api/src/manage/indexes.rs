@@ -167,11 +167,17 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     if !is_restoring {
         request.check_from_version_10(idle_options::check(as_sent)).await?;
     }
+    let keeps_term_vectors = request.analysis_rules().await? >= AnalysisRules::V11;
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
         idle_options::remove(
             &mut mappings,
-            idle_options::Context { warnings: request.warnings, is_from_old_template: false, has_defaults },
+            idle_options::Context {
+                warnings: request.warnings,
+                is_from_old_template: false,
+                has_defaults,
+                keeps_term_vectors,
+            },
         );
         let work = super::definition::work_of_reading(&mappings);
         let mut lenient = std::borrow::Cow::Borrowed(schema);

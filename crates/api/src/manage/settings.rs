@@ -8,7 +8,8 @@ use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_NEW_DOCUMENT_COST};
 use epochal_model::{
-    AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, Namesakes, Pattern, Pipeline, Schema, Tokenizer,
+    AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, Namesakes, Pattern, Pipeline, Schema, Sharding,
+    Tokenizer,
 };
 use epochal_source::Obstacles;
 use serde_json::{Map, Value as Json, json};
@@ -68,6 +69,10 @@ const SWITCHES: &[&str] = &["append_only.enabled", "blocks", "derived_source.ena
 /// Settings, and families of them, that give fields other defaults.
 const DEFAULTS_OF_FIELDS: &[&str] = &["mapping.coerce", "mapping.ignore_malformed", "similarity"];
 
+/// The family that has the numbers of shards and of replicas which an index was given, where it has others. It is shown with
+/// those, since Hibernate Search does not start on an index that lacks what it asked for. Only backups show the family itself.
+pub const ASKED: &str = "asked";
+
 /// Settings by their dotted names, without `index.`.
 pub type Flat = BTreeMap<String, Json>;
 
@@ -88,6 +93,20 @@ pub fn flatten(name: &str, settings: Json) -> Result<Flat> {
     }
     let mut flat = Flat::new();
     add("", json::members(name, settings)?, &mut flat).map(|()| flat)
+}
+
+/// Adds to [`ASKED`] the numbers that will not be obeyed, and takes back those that will.
+pub fn note_asked_numbers(settings: &mut Flat, copies: usize) {
+    let mut note = |name: &str, is_obeyed: &dyn Fn(u64) -> bool, takes_back: bool| {
+        let Some(given) = settings.get(name) else { return };
+        let asked = json::count(name, given.clone()).ok().filter(|&it| !is_obeyed(it));
+        if asked.is_some() || takes_back {
+            settings.insert(format!("{ASKED}.{name}"), asked.into());
+        }
+    };
+    // A backup has both numbers of shards.
+    note("number_of_shards", &|shards| shards != 1, false);
+    note("number_of_replicas", &|replicas| replicas == copies as u64 - 1, true);
 }
 
 /// What a request says of the settings that can change.
@@ -126,6 +145,10 @@ impl Changes {
                 if json::count(&name, value)? != replicas {
                     warnings.add(&format!("[index.{name}] is {replicas} here, as each zone holds one copy"));
                 }
+            }
+            "asked.number_of_shards" | "asked.number_of_replicas" => {
+                let count = json::count(&name, value)?;
+                self.keep(name, count.into())?;
             }
             "max_result_window" => {
                 let window = json::count(&name, value)?;
@@ -313,8 +336,20 @@ pub fn reset(settings: &mut Flat, nulls: &BTreeSet<&str>) {
     });
 }
 
-/// All of an index's settings, nested.
+/// An index's settings as clients see them, nested.
 pub fn describe(index: &Index, copies: usize) -> Json {
+    let mut all = as_they_are(index, copies);
+    let settings = all["index"].as_object_mut().expect("they are an object");
+    if let Some(Json::Object(mut asked)) = settings.shift_remove(ASKED) {
+        // A copy may have been given a number of its own.
+        asked.retain(|name, _| name != "number_of_shards" || index.shards == Sharding::default().shards);
+        settings.extend(asked);
+    }
+    all
+}
+
+/// All of an index's settings, nested.
+pub fn as_they_are(index: &Index, copies: usize) -> Json {
     let mut settings = json!({
         "number_of_shards": index.shards.to_string(),
         "number_of_replicas": (copies - 1).to_string(),

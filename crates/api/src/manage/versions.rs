@@ -3,7 +3,7 @@
 //! Templates, settings and filters are kept as text, so the coordinator cannot tell what they need from their encoding.
 
 use super::definition::Draft;
-use super::settings::{Flat, is_in};
+use super::settings::{ASKED, Flat, is_in};
 use crate::request::Request;
 use epochal_compat::{ClusterVersion, Supported};
 use epochal_dsl::failure::{Failure, Result};
@@ -13,7 +13,8 @@ use epochal_model::{Alias, Schema};
 use serde_json::Value as Json;
 
 /// The families of settings that not every supported version has, with the first that does.
-const LATER_SETTINGS: [(&str, ClusterVersion); 3] = [
+const LATER_SETTINGS: [(&str, ClusterVersion); 4] = [
+    (ASKED, ClusterVersion::V11),
     ("knn", ClusterVersion::V10),
     (pipeline::DEFAULT_SETTING, ClusterVersion::V10),
     (Schema::DOCUMENT_COST_LIMIT, ClusterVersion::V10),

@@ -2,7 +2,10 @@
 
 use super::names::LATEST;
 use super::{Catalog, Entry, Target};
-use epochal_model::{Epoch, Error, ErrorKind, Fill, FillPhase, FillToken, Filling, Index, IndexId, Reservations};
+use epochal_compat::Since;
+use epochal_model::{
+    Alias, Epoch, Error, ErrorKind, Fill, FillPhase, FillToken, Filling, Index, IndexId, Reservations,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +15,21 @@ pub(crate) struct FillSpan {
     pub fill: Fill,
     pub began: Epoch,
     pub ended: Option<Epoch>,
+    /// The names that it has ceased to reserve, each with the first epoch in which it did not. Backups of earlier epochs need them.
+    pub released: Since<11, Vec<(String, Epoch)>>,
+}
+
+impl FillSpan {
+    /// Ceases to reserve the chosen aliases. It remembers their names if it is given the epoch.
+    pub fn release(&mut self, is_chosen: impl Fn(&Alias) -> bool, epoch: Option<Epoch>) {
+        let chosen = self.fill.aliases.extract_if(.., |alias| is_chosen(alias));
+        self.released.0.extend(chosen.filter_map(|alias| Some((alias.name, epoch?))));
+    }
+
+    fn reserved_at(&self, epoch: Epoch) -> Vec<String> {
+        let released = self.released.0.iter().filter(|(_, until)| epoch < *until).map(|(name, _)| name);
+        self.fill.aliases.iter().map(|alias| &alias.name).chain(released).cloned().collect()
+    }
 }
 
 impl Entry {
@@ -88,10 +106,10 @@ impl Catalog {
         fills.map(|(_, index)| index)
     }
 
-    /// The names that fills reserve, for each index that has any. A fill that has ended since has forgotten its own.
+    /// The names that fills reserve, for each index that has any. Before cluster version 11, one that has ended since has forgotten its own.
     pub fn reservations_at(&self, epoch: Epoch) -> Reservations {
-        let fills = self.fills_at(epoch).filter(|(fill, _)| !fill.aliases.is_empty());
-        fills.map(|(fill, index)| (index.id, fill.aliases.iter().map(|alias| alias.name.clone()).collect())).collect()
+        let spans = self.entries.iter().flat_map(|entry| entry.fills_at(epoch).map(|span| (entry.index.id, span)));
+        spans.map(|(id, span)| (id, span.reserved_at(epoch))).filter(|(_, names)| !names.is_empty()).collect()
     }
 
     /// Refuses a name that a fill has reserved for an alias, with an error of this kind.

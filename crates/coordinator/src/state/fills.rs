@@ -6,6 +6,7 @@
 use super::State;
 use crate::catalog::{Catalog, Entry, FillSpan, LATEST, Link, MAX_ALIASES, check_one_writer_each, is_readable};
 use crate::proposal::Outcome;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Alias, Epoch, Error, ErrorKind, Fill, FillChange, FillPhase, FillToken, IndexId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ const MAX_FILLS_OF_AN_INDEX: usize = 100;
 
 impl State {
     pub(super) fn change_fills(&mut self, change: FillChange) -> Result<Outcome, Error> {
-        let epoch = self.sealed;
+        let (end, remembered) = (self.ending(), self.epoch_to_remember());
         match change {
             FillChange::BeginReplacing(name, token) => self.begin_replacing(&name, token)?,
             FillChange::Advance(_, new, _) if self.tokens().any(|token| token == new) => {}
@@ -40,17 +41,17 @@ impl State {
                 self.edit_fills(
                     |_, fill| fill.token.is_some_and(|token| unfinished.contains(&token)),
                     |span| {
-                        let Fill { token, aliases, withheld, .. } = &mut span.fill;
-                        aliases.retain(|alias| withheld.0.contains(&alias.name));
-                        *token = None;
+                        let withheld = span.fill.withheld.0.clone();
+                        span.release(|alias| !withheld.contains(&alias.name), remembered);
+                        span.fill.token = None;
                     },
                 );
-                self.edit_fills(|_, fill| is_chosen(fill), |span| end(span, epoch));
+                self.edit_fills(|_, fill| is_chosen(fill), end);
             }
             FillChange::Abandon(job) => self.abandon(job),
             FillChange::Cancel(name) => {
                 let index = self.catalog.index_at(&name, LATEST)?.id;
-                self.edit_fills(|id, _| id == index, |span| end(span, epoch));
+                self.edit_fills(|id, _| id == index, end);
             }
         }
         Ok(Outcome::Done)
@@ -117,11 +118,11 @@ impl State {
     }
 
     fn abandon(&mut self, job: u64) {
-        let epoch = self.sealed;
+        let end = self.ending();
         self.edit_fills(
             |_, fill| fill.token.is_some_and(|token| token.job == job),
             |span| match span.fill.phase {
-                FillPhase::Replacing => end(span, epoch),
+                FillPhase::Replacing => end(span),
                 _ => span.fill.token = None,
             },
         );
@@ -137,6 +138,20 @@ impl State {
         }
     }
 
+    /// What ends a fill in this epoch.
+    fn ending(&self) -> impl Fn(&mut FillSpan) + use<> {
+        let (epoch, remembered) = (self.sealed, self.epoch_to_remember());
+        move |span| {
+            span.ended = Some(epoch);
+            span.release(|_| true, remembered);
+        }
+    }
+
+    /// This epoch, if fills remember the names that they release in it.
+    fn epoch_to_remember(&self) -> Option<Epoch> {
+        (self.roster.cluster_version >= ClusterVersion::V11).then_some(self.sealed)
+    }
+
     fn tokens(&self) -> impl Iterator<Item = FillToken> {
         self.catalog.fills_at(LATEST).filter_map(|(fill, _)| fill.token)
     }
@@ -148,7 +163,7 @@ impl State {
     }
 
     pub(super) fn add_fill(&mut self, index: IndexId, fill: Fill) {
-        let span = FillSpan { fill, began: self.sealed, ended: None };
+        let span = FillSpan { fill, began: self.sealed, ended: None, released: Since::default() };
         if let Some(entry) = self.edit_catalog().entries.iter_mut().find(|entry| entry.index.id == index) {
             Arc::make_mut(&mut entry.fills.0).push(span);
         }
@@ -163,11 +178,6 @@ impl State {
             }
         }
     }
-}
-
-fn end(span: &mut FillSpan, epoch: Epoch) {
-    span.ended = Some(epoch);
-    span.fill.aliases = Vec::new();
 }
 
 #[cfg(test)]

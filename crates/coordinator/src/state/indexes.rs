@@ -8,8 +8,8 @@ use crate::catalog::{Catalog, Entry, FormerRules, Limits, Link, OWN_WEIGHT, Targ
 use crate::proposal::Outcome;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Alias, AliasChange, Epoch, Error, ErrorKind, Field, Index, IndexId, MappingChange, Placement, Schema, Seq,
-    SettingsChange, Sharding, Term, WordHash,
+    Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Seq, SettingsChange,
+    Sharding, Term, WordHash,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -34,7 +34,7 @@ impl State {
         // A backup may be of a cluster that has kept more indexes from its first version. And those of a restore that
         // is begun again count for some seconds after they were deleted.
         self.catalog.check_room_for_index(limits, 0)?;
-        schema.fields.iter_mut().for_each(Field::give_rules_of_new_field);
+        schema.fields.iter_mut().for_each(|it| it.give_rules_of_new_field(self.roster.cluster_version));
         self.check_room_to_grow(0, schema.weight(), limits)?;
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
         let mut catalog = Catalog::clone(&self.catalog);
@@ -95,7 +95,9 @@ impl State {
         let epoch = self.sealed;
         let old = old.clone();
         let mut schema = old.schema.changed(change, epoch)?;
-        schema.fields[old.schema.fields.len()..].iter_mut().for_each(Field::give_rules_of_new_field);
+        schema.fields[old.schema.fields.len()..]
+            .iter_mut()
+            .for_each(|it| it.give_rules_of_new_field(self.roster.cluster_version));
         if schema == old.schema {
             return Ok(Outcome::Done);
         }

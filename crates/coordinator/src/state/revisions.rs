@@ -3,6 +3,7 @@
 use super::State;
 use crate::catalog::{Catalog, Entry};
 use crate::revision::{FormerIndex, RecentHistory, Revision};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, Index, LogTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -65,7 +66,7 @@ impl State {
         }
         all.times.push_back((epoch, now));
         if let Some(before) = before.filter(|before| before.version != self.catalog.version) {
-            let revision = difference(&before, &self.catalog, epoch);
+            let revision = difference(&before, &self.catalog, epoch, self.roster.cluster_version);
             if let weight @ 1.. = weight_of(&revision) {
                 all.kept.push_back((revision.into(), now, weight));
                 all.weight += weight;
@@ -84,11 +85,15 @@ impl State {
     }
 }
 
-fn difference(old: &Catalog, new: &Catalog, epoch: Epoch) -> Revision {
+fn difference(old: &Catalog, new: &Catalog, epoch: Epoch, version: ClusterVersion) -> Revision {
     let previous = Epoch(epoch.0 - 1);
     let unfinished = old.unfinished_at(previous);
     let mut touched = &unfinished ^ &new.unfinished_at(epoch);
     touched.extend(new.links.iter().filter(|it| it.added == epoch || it.removed == Some(epoch)).map(|it| it.index));
+    let reserved = (version >= ClusterVersion::V11).then(|| old.reservations_at(previous));
+    if let Some(reserved) = &reserved {
+        touched.extend(replaced(reserved, &new.reservations_at(epoch)).map(|(id, _)| id));
+    }
     let mut revision = Revision { epoch, ..Revision::default() };
     for entry @ Entry { index, .. } in &new.entries {
         let id = index.id;
@@ -105,7 +110,8 @@ fn difference(old: &Catalog, new: &Catalog, epoch: Epoch) -> Revision {
             let index = Index { splits: Vec::new(), common_words: Default::default(), ..Index::clone(former) }.into();
             let aliases = old.aliases_at(previous).filter(|it| it.1 == id).map(|it| it.0.clone()).collect();
             let is_unfinished = unfinished.contains(&id);
-            revision.indexes.push((id, Some(FormerIndex { index, aliases, is_unfinished, is_hidden })));
+            let reserved = Since(reserved.as_ref().map(|all| all.get(&id).cloned().unwrap_or_default()));
+            revision.indexes.push((id, Some(FormerIndex { index, aliases, is_unfinished, is_hidden, reserved })));
         }
     }
     if new.templates_changed.0 == epoch {
@@ -146,6 +152,7 @@ fn weight_of(Revision { indexes, templates, scripts, .. }: &Revision) -> usize {
     let aliases = formers().flatten().flat_map(|it| &it.aliases);
     (formers().map(|former| former.map(|it| it.index.schema.weight())))
         .chain(aliases.map(|alias| alias.filter.0.as_deref().map(str::len)))
+        .chain(formers().flatten().flat_map(|it| it.reserved.0.iter().flatten()).map(|name| Some(name.len())))
         .chain(templates.iter().map(|(.., template)| template.as_ref().map(|it| it.weight())))
         .chain(scripts.iter().map(|(_, source)| source.as_deref().map(str::len)))
         .map(|weight| WEIGHT_OF_A_PART + weight.unwrap_or(0))

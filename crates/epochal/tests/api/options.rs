@@ -19,11 +19,10 @@ fn what_has_no_effect_is_named_in_a_warning() {
     }
     created.ok();
     let shop = client.get("/shop?flat_settings").ok()["shop"].take();
-    assert_eq!(
-        shop["mappings"],
-        json!({"_meta": {"made": [1]}, "properties": {"title": {"type": "text", "norms": false}}})
-    );
-    assert_eq!(shop["settings"]["index.number_of_shards"], "240");
+    assert_eq!(shop["mappings"], mappings);
+    let numbers = ["index.number_of_shards", "index.number_of_replicas"].map(|name| &shop["settings"][name]);
+    assert_eq!(numbers, ["1", "1"]);
+    assert_eq!(client.get("/_cat/indices/shop?format=json").ok()[0]["pri"], "240");
 
     let remapped = client.put("/shop/_mapping", json!({"properties": {"tags": {"type": "keyword", "norms": false}}}));
     assert_eq!((remapped.status, warnings(&remapped).as_str()), (200, ""));

@@ -140,3 +140,78 @@ fn a_pattern_of_fields_has_the_indexed_prefixes_of_short_and_long_texts() {
         assert_eq!(found(&client, "shop", &json!({"query_string": {"query": text}})), count, "{text}");
     }
 }
+
+/// The scores are OpenSearch 3.9's. "tv sofa" has both "set" and "settee" after "television".
+#[test]
+fn an_unfinished_synonym_counts_once_for_all_of_its_completions_at_one_position() {
+    let server = Server::start();
+    let client = server.client();
+    let rules = ["tv, television set", "sofa, settee"];
+    let of = |filter| json!({"tokenizer": "standard", "filter": [filter]});
+    let analysis = json!({
+        "filter": {"flat": {"type": "synonym", "synonyms": rules}, "graph": {"type": "synonym_graph", "synonyms": rules}},
+        "analyzer": {"flat": of("flat"), "graph": of("graph")},
+    });
+    let text = json!({"type": "text", "analyzer": "flat", "search_analyzer": "graph"});
+    let mut phrased = text.clone();
+    phrased["index_phrases"] = true.into();
+    let fields = json!({"plain": text, "phrased": phrased, "part": {"type": "nested", "properties": {"text": text}}});
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": fields}})).ok();
+    let long = "tv sofa".to_owned() + &" oak".repeat(100);
+    for (id, it) in
+        ["tv sofa", "tv oak", "television settee oak", "tv sofa oak tv sofa", "oak", &long].iter().enumerate()
+    {
+        client.put(&format!("/shop/_doc/{id}"), json!({"plain": it, "phrased": it, "part": {"text": it}})).ok();
+    }
+    let typed = |field: &str| json!({"match_phrase_prefix": {field: "tv"}});
+    for query in [typed("plain"), typed("phrased"), json!({"nested": {"path": "part", "query": typed("part.text")}})] {
+        let answer = client.post("/shop/_search", json!({"query": query})).ok();
+        let scores = Vec::from_iter(hits(&answer).iter().map(|hit| format!("{:.3}", hit["_score"].as_f64().unwrap())));
+        assert_eq!(scores, ["1.390", "1.315", "1.315", "1.100", "0.498"], "{query}");
+    }
+}
+
+/// The milliseconds and the texts are OpenSearch 3.9's.
+#[test]
+fn only_a_new_field_takes_years_with_signs_and_offsets_with_seconds() {
+    let cases = [
+        ("uuuu-MM-dd", "-0044-03-15", -63_549_360_000_000, "-0044-03-15"),
+        ("uuuu-MM-dd", "+10000-02-29", 253_407_398_400_000, "+10000-02-29"),
+        ("uuuu-MM-dd", "+999999999-12-31", i64::MAX, "+292278994-08-17"),
+        ("uuuuMMdd", "+100000101", 253_402_300_800_000, "+100000101"),
+        ("u-MM-dd", "10000-01-01", 253_402_300_800_000, "10000-01-01"),
+        ("date", "-44-3-15", -63_549_360_000_000, "-0044-03-15"),
+        ("strict_date_optional_time", "+10000-01-01", 253_402_300_800_000, "+10000-01-01T00:00:00.000Z"),
+        ("strict_date_optional_time", "1880-01-01T00:00:00+00:53:28", -2_840_144_008_000, "1879-12-31T23:06:32.000Z"),
+        ("uuuu-MM-dd HH:mm:ssZZZZZ", "1880-01-01 00:00:00-00:53:28", -2_840_137_592_000, "1880-01-01 00:53:28Z"),
+    ];
+    let field = |(at, case): (usize, &(&str, _, _, _))| (format!("f{at}"), json!({"type": "date", "format": case.0}));
+    let mappings = json!({"properties": Value::from_iter(cases.iter().enumerate().map(field))});
+    let mut server = Server::start_at(ClusterVersion::V10);
+    server.client().put("/old", json!({"mappings": mappings})).ok();
+    server.upgrade();
+    let client = server.client();
+    client.put("/old/_mapping", mappings.clone()).ok();
+    client.put("/new", json!({"mappings": mappings})).ok();
+    for (at, (_, given, millis, shown)) in cases.into_iter().enumerate() {
+        let field = format!("f{at}");
+        client.put("/old/_doc/1", json!({&field: given})).expect(400);
+        client.put("/new/_doc/1", json!({&field: given})).ok();
+        let search = json!({"query": {"range": {&field: {"gte": given}}}, "aggs": {"it": {"terms": {"field": field}}}});
+        let buckets = client.post("/new/_search", search).ok()["aggregations"]["it"]["buckets"].take();
+        assert_eq!(buckets, json!([{"key": millis, "key_as_string": shown, "doc_count": 1}]));
+    }
+    for wrong in ["-044-03-15", "10000-01-01", "+2024-01-01", "-0000-01-01", "+10100-02-29", "+9999999999-01-01"] {
+        client.put("/new/_doc/1", json!({"f0": wrong})).expect(400);
+    }
+}
+
+#[test]
+fn a_document_that_is_too_large_gets_its_400_though_it_has_a_new_field() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop", json!({"mappings": {"properties": {"known": {"type": "text", "index": false}}}})).ok();
+    client.put("/shop/_doc/1?timeout=1m", json!({"known": "x".repeat(9 << 20)})).ok();
+    client.put("/shop/_doc/2?timeout=1m", json!({"new": "x".repeat(17 << 20)})).expect(400);
+    client.post("/shop/_update/1?timeout=1m", json!({"doc": {"new": "x".repeat(9 << 20)}})).expect(400);
+}

@@ -4,6 +4,7 @@
 use super::compile::field;
 use super::expand::TermRange;
 use super::phrase::{self, MEMORY_FOR_A_BYTE, Phrase};
+use super::positions::Wording;
 use super::rewrite::bare_search;
 use super::{Groups, Searcher};
 use epochal_model::{
@@ -50,33 +51,26 @@ impl Check {
     /// For a phrase whose words are all finished, or a range of a text's words.
     pub(super) async fn new(searcher: &Searcher<'_, impl Groups>, query: &Query) -> Result<Check, Error> {
         match query {
-            Query::Phrase(field, stretches) => Check::of_phrase(searcher, *field, stretches, 0).await,
-            Query::LoosePhrase(loose) => {
-                Check::of_phrase(searcher, loose.field, &stretches_of(loose), loose.slop).await
-            }
             Query::TermRange(field, from, to) => {
                 let test = Test::Range(from.clone(), to.clone());
                 Ok(Check { field: *field, test, candidates: Query::All, upper_bound: Query::All })
             }
-            _ => unreachable!("no other query takes a check"),
+            _ => Check::of_phrase(searcher, Wording::of(query).expect("no other query takes a check")).await,
         }
     }
 
-    async fn of_phrase(
-        searcher: &Searcher<'_, impl Groups>,
-        id: FieldId,
-        stretches: &[Stretch],
-        slop: u32,
-    ) -> Result<Check, Error> {
+    async fn of_phrase(searcher: &Searcher<'_, impl Groups>, wording: Wording) -> Result<Check, Error> {
+        let id = wording.field;
         let may_have_positions = !field(searcher.index, id)?.is_of_any_prefixes();
-        let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
+        let Some(weight) = searcher.weigh_phrase(id, &wording.stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };
         let without_positions = |query| {
             let filter = Vec::from_iter(may_have_positions.then_some(Query::WithoutPositions));
             Query::Bool(Bool { must: vec![query], filter, ..Bool::default() })
         };
-        let phrase = Phrase::new(stretches, slop, searcher.shares_positions(slop).0, weight);
+        let weighed = wording.weighed(weight);
+        let (phrase, stretches, slop) = (Phrase::new(&weighed), &weighed.stretches, weighed.slop);
         Ok(Check {
             field: id,
             test: Test::Phrase(if may_have_positions { phrase } else { phrase.among_prefixes() }),

@@ -273,6 +273,7 @@ impl Compiler<'_> {
             | Query::Wildcard(_)
             | Query::LoosePhrase(_)
             | Query::PhrasePrefix(_)
+            | Query::Completed(_)
             | Query::Delegated(_)
             | Query::Nearest(_)
             | Query::Blended(..) => unreachable!("these have been rewritten"),

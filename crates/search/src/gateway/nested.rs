@@ -1,11 +1,10 @@
 //! Rewrites the queries of nested objects, wherever in a search they are.
 
+use super::positions::Wording;
 use super::rewrite::Setting;
-use super::{Groups, Searcher, check, two_phase};
+use super::{Groups, Searcher, two_phase};
 use crate::nested::prepare;
-use epochal_model::{
-    Aggregation, Bool, Error, FieldId, Found, Nested, NestedLevel, Query, Search, SortBy, WeighedPhrase, Weight,
-};
+use epochal_model::{Aggregation, Bool, Error, FieldId, Found, Nested, NestedLevel, Query, Search, SortBy, Weight};
 use futures::future::try_join_all;
 use std::sync::Arc;
 
@@ -27,24 +26,16 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(Query::Nested(Arc::new(Nested { path: nested.path, query, score_mode })))
     }
 
-    /// What would take a [`check`] of documents, if it is of nested objects. Their records have all their words.
+    /// What would take a [`check`](super::check) of documents, if it is of nested objects. Their records have all their words.
     pub(super) async fn leave_to_records(&self, query: &Query) -> Result<Option<Query>, Error> {
-        let (field, stretches, slop) = match query {
-            Query::Phrase(field, stretches) if self.is_nested(*field) => (*field, stretches.clone(), 0),
-            Query::LoosePhrase(loose) if self.is_nested(loose.field) => {
-                (loose.field, check::stretches_of(loose), loose.slop)
-            }
-            // Its words are too many to drive by, and no exclusion ever drives.
-            Query::TermRange(field, ..) if self.is_nested(*field) => {
-                let not = |query| Query::Bool(Bool { must_not: vec![query], ..Bool::default() });
-                return Ok(Some(Query::Constant(not(not(query.clone())).into())));
-            }
-            _ => return Ok(None),
-        };
-        let weight = self.weigh_phrase(field, &stretches).await?;
-        let shares_positions = self.shares_positions(slop);
-        let phrase = weight.map(|weight| WeighedPhrase { field, stretches, slop, shares_positions, weight });
-        Ok(Some(phrase.map_or(Query::None, |phrase| Query::WeighedPhrase(phrase.into()))))
+        // Its words are too many to drive by, and no exclusion ever drives.
+        if matches!(query, Query::TermRange(field, ..) if self.is_nested(*field)) {
+            let not = |query| Query::Bool(Bool { must_not: vec![query], ..Bool::default() });
+            return Ok(Some(Query::Constant(not(not(query.clone())).into())));
+        }
+        let Some(wording) = Wording::of(query).filter(|it| self.is_nested(it.field)) else { return Ok(None) };
+        let weight = self.weigh_phrase(wording.field, &wording.stretches).await?;
+        Ok(Some(weight.map_or(Query::None, |weight| Query::WeighedPhrase(wording.weighed(weight).into()))))
     }
 
     /// As [`Searcher::weigh_each`] does, but by how many objects have each word.

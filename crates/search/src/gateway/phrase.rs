@@ -5,7 +5,9 @@ use super::check::{COMPARISONS_BETWEEN_PAUSES, COMPARISONS_FOR_A_BYTE, Texts, Yi
 use crate::phrase::{occurrences, with_words};
 use crate::score::Bm25;
 use crate::slop::{FilledPlace, filled_places, windows};
-use epochal_model::{Account, Bool, Error, FieldId, PhraseBound, Query, Reading, Stretch, Weight, length};
+use epochal_model::{
+    Account, Bool, Error, FieldId, PhraseBound, Query, Reading, Stretch, WeighedPhrase, Weight, length,
+};
 use foldhash::HashMap;
 use std::ops::Range;
 
@@ -57,6 +59,7 @@ impl Words {
 pub struct Phrase {
     numbers: HashMap<String, u32>,
     stretches: Vec<Vec<Vec<Word>>>,
+    origins: Vec<u32>,
     slop: u32,
     filled: Vec<FilledPlace>,
     weight: Weight,
@@ -67,8 +70,7 @@ pub struct Phrase {
 }
 
 impl Phrase {
-    /// With a `slop`, every reading must be one word or a gap.
-    pub fn new(stretches: &[Stretch], slop: u32, shares_positions: bool, weight: Weight) -> Phrase {
+    pub fn new(WeighedPhrase { stretches, slop, shares_positions, weight, origins, .. }: &WeighedPhrase) -> Phrase {
         let words = stretches.iter().flatten().flatten().flatten();
         let numbers: HashMap<String, u32> = words.cloned().zip(0..).collect();
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_deref().map(|it| numbers[it])).collect();
@@ -81,9 +83,10 @@ impl Phrase {
             comparisons += places * lengths().sum::<usize>();
             places += lengths().max().unwrap_or(0) - lengths().min().unwrap_or(0);
         }
-        let filled = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions);
+        let filled = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions.0);
         let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
-        Phrase { numbers, stretches, slop, filled, weight, counts_repeats: false, comparisons: comparisons.max(1) }
+        let (origins, comparisons) = (origins.0.clone(), comparisons.max(1));
+        Phrase { numbers, stretches, origins, slop: *slop, filled, weight: *weight, counts_repeats: false, comparisons }
     }
 
     /// The same in the prefixes of a `search_as_you_type`, where Lucene counts a word once for each shingle that it begins.
@@ -141,12 +144,12 @@ impl Phrase {
         for first in text.clone().step_by(starts_at_once) {
             let starts = first..text.end.min(first + starts_at_once);
             yielder.spend(starts.len() * self.comparisons).await?;
-            frequency += occurrences(&self.stretches, has, starts).count() as u32;
+            frequency += occurrences(&self.stretches, &self.origins, has, starts).count() as u32;
         }
         for (start, first) in Vec::from_iter(words.repeats(&text).take_while(|_| self.counts_repeats)) {
             yielder.spend(self.comparisons).await?;
             let has = |position, word: &u32| if position == start { *word == first } else { has(position, word) };
-            frequency += occurrences(&self.stretches, has, start..start + 1).count() as u32;
+            frequency += occurrences(&self.stretches, &self.origins, has, start..start + 1).count() as u32;
         }
         Ok(frequency)
     }

@@ -7,31 +7,52 @@ use super::{Groups, Searcher};
 use crate::place::Place;
 use crate::step::{Reply, Request, unexpected};
 use epochal_compat::Since;
-use epochal_model::{Error, FieldId, Query, Stretch, Term, WeighedPhrase};
+use epochal_model::{Error, FieldId, Query, Stretch, Term, WeighedPhrase, Weight};
 use futures::future::{try_join, try_join_all};
 use std::collections::BTreeSet;
+
+/// What all kinds of phrase whose words are finished come to, before they are weighed.
+pub(super) struct Wording {
+    pub field: FieldId,
+    pub stretches: Vec<Stretch>,
+    slop: u32,
+    origins: Vec<u32>,
+}
+
+impl Wording {
+    /// `None` if the query is no such phrase.
+    pub fn of(query: &Query) -> Option<Wording> {
+        let (field, stretches, slop, origins) = match query {
+            Query::Phrase(field, stretches) => (*field, stretches.clone(), 0, Vec::new()),
+            Query::LoosePhrase(loose) => (loose.field, stretches_of(loose), loose.slop, Vec::new()),
+            Query::Completed(it) => (it.field, vec![it.stretch.clone()], 0, it.origins.clone()),
+            _ => return None,
+        };
+        Some(Wording { field, stretches, slop, origins })
+    }
+
+    pub fn weighed(self, weight: Weight) -> WeighedPhrase {
+        let Wording { field, stretches, slop, origins } = self;
+        WeighedPhrase { field, stretches, slop, shares_positions: Since(slop > 0), weight, origins: Since(origins) }
+    }
+}
 
 impl<G: Groups> Searcher<'_, G> {
     /// Takes a phrase whose words are all finished.
     pub(super) async fn rewrite_phrase(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
-        let (id, stretches, slop) = match query {
-            Query::Phrase(id, stretches) => (*id, stretches.clone(), 0),
-            Query::LoosePhrase(loose) => (loose.field, stretches_of(loose), loose.slop),
-            _ => unreachable!("no other query is a phrase"),
-        };
+        let wording = Wording::of(query).expect("no other query is a phrase");
+        let (id, stretches) = (wording.field, &wording.stretches);
         let lacks_positions = field(self.index, id)?.is_of_any_prefixes();
         if self.is_nested(id) || lacks_positions {
             return self.check_or_defer(query, setting).await;
         }
         let ((some, all), weight) =
-            try_join(self.have_positions(id, &stretches), self.weigh_phrase(id, &stretches)).await?;
+            try_join(self.have_positions(id, stretches), self.weigh_phrase(id, stretches)).await?;
         let Some(weight) = weight else { return Ok(Query::None) };
         if !some {
             return self.check_or_defer(query, setting).await;
         }
-        let shares_positions = self.shares_positions(slop);
-        let by_positions =
-            Query::WeighedPhrase(WeighedPhrase { field: id, stretches, slop, shares_positions, weight }.into());
+        let by_positions = Query::WeighedPhrase(wording.weighed(weight).into());
         if all {
             return Ok(by_positions);
         }
@@ -43,11 +64,6 @@ impl<G: Groups> Searcher<'_, G> {
         };
         // No version is in both. If the query is rewritten again, one that is found twice still scores once.
         Ok(Query::Best(vec![by_positions, by_reading], 0.0))
-    }
-
-    /// See [`WeighedPhrase::shares_positions`].
-    pub(super) fn shares_positions(&self, slop: u32) -> Since<9, bool> {
-        Since(slop > 0)
     }
 
     /// Whether some of a phrase's matches may have positions, and whether all do. Each has a row in the group of a word.

@@ -8,7 +8,7 @@ use super::compile::{field, similarity};
 use super::expand::TermRange;
 use super::rewrite::Setting;
 use super::{Groups, Searcher};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Bool, Error, Field, FieldId, Formula, LoosePhrase, PhrasePrefix, Query, Schema, Similarity, Stretch, Variety,
     Weight,
@@ -101,7 +101,9 @@ impl<G: Groups> Searcher<'_, G> {
         let field = self.index.schema.field(id);
         let may_be_misplaced = filter.is_empty() && may_misplace_shingles(&self.index.schema, field);
         let misplaced = prefixes.filter(|_| may_be_misplaced).and_then(|it| by_prefixes(phrase, &found, it, weight));
-        let must = vec![Query::Boost(Query::Phrase(id, found).into(), factor)];
+        let completed = phrase.completed(&completions).filter(|_| self.groups.cluster_version() >= ClusterVersion::V11);
+        let finished = completed.map_or(Query::Phrase(id, found), |it| Query::Completed(it.into()));
+        let must = vec![Query::Boost(finished.into(), factor)];
         let mut query = Query::Bool(Bool { must, filter, ..Bool::default() });
         if let Some(misplaced) = misplaced {
             query = Query::Best(vec![query, Query::Boost(misplaced.into(), factor)], 0.0);

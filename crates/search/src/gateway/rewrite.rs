@@ -38,7 +38,7 @@ pub fn is_best_as_it_is(index: &Index, query: &Query) -> bool {
 fn is_plain_itself(index: &Index, part: &Query) -> bool {
     match part {
         _ if super::scripts::is_scripted(part) || super::vectors::are_needed_by(part) => false,
-        Query::Synonyms(..) | Query::Phrase(..) | Query::Script(_) => false,
+        Query::Synonyms(..) | Query::Phrase(..) | Query::Completed(_) | Query::Script(_) => false,
         Query::PhrasePrefix(_) | Query::Delegated(_) | Query::Nearest(_) => false,
         Query::Fuzzy(fuzzy) => has_only_a_column(index, fuzzy.field),
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
@@ -213,7 +213,7 @@ impl<G: Groups> Searcher<'_, G> {
                     None => Query::None,
                 },
                 Query::Fuzzy(fuzzy) if !has_only_a_column(self.index, fuzzy.field) => self.respell(fuzzy).await?,
-                Query::Phrase(..) => self.rewrite_phrase(query, setting).await?,
+                Query::Phrase(..) | Query::Completed(_) => self.rewrite_phrase(query, setting).await?,
                 Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
                 Query::PhrasePrefix(phrase) => self.finish(phrase, setting).await?,
                 Query::Delegated(both) => self.rewrite(&both.run, setting).await?,

@@ -378,7 +378,7 @@ fn replace_checks<'q>(
 ) -> Query {
     let mut within = |query: &'q Query, is_decisive| replace_checks(index, query, is_decisive, replace);
     match query {
-        Query::Phrase(..) | Query::LoosePhrase(_) => replace(query, is_decisive),
+        Query::Phrase(..) | Query::LoosePhrase(_) | Query::Completed(_) => replace(query, is_decisive),
         Query::TermRange(field, ..) if is_text(index, *field) => replace(query, is_decisive),
         Query::Constant(inner) => Query::Constant(within(inner, is_decisive).into()),
         Query::Boost(inner, factor) => Query::Boost(within(inner, is_decisive).into(), *factor),

@@ -266,7 +266,9 @@ impl<'a> Naive<'a> {
             Query::LoosePhrase(loose) if loose.slop > 0 => return self.sloppy_phrase(loose, boost, fields),
             Query::LoosePhrase(loose) => return self.loose_phrase(loose, boost, fields),
             Query::Nearest(_) => unreachable!("the simulation of jobs has the twin of vectors"),
-            Query::PhrasePrefix(_) | Query::Delegated(_) => unreachable!("these are held to OpenSearch's answers"),
+            Query::PhrasePrefix(_) | Query::Completed(_) | Query::Delegated(_) => {
+                unreachable!("these are held to OpenSearch's answers")
+            }
             Query::Blended(wanted, others) => {
                 let counts: Vec<[f64; 3]> = wanted.iter().map(|(field, word, _)| self.counts(*field, word)).collect();
                 let held = || counts.iter().filter(|counts| counts[1] > 0.0);

@@ -1,7 +1,7 @@
 //! The `format` of a date field: names of OpenSearch's and patterns, with `||` between them.
 
 use super::pattern::Pattern;
-use super::{Date, Round, calendar, epoch_millis, render};
+use super::{Date, Parts, Round, calendar, epoch_millis, render};
 use crate::excerpt;
 use crate::mapping::invalid;
 use epochal_model::Error;
@@ -66,10 +66,21 @@ pub fn check(formats: &str) -> Result<(), Error> {
 
 /// By the first format that fits.
 pub fn parse_in(formats: &str, text: &str, round: Round) -> Option<Date> {
+    by_first_that_fits(formats, Parts::usual(text), round)
+}
+
+/// The same for a date whose year has a sign or more digits, or whose offset has seconds. It is tried last, so that every
+/// date which earlier releases took keeps its meaning.
+#[cold]
+pub fn parse_rare_in(formats: &str, text: &str, round: Round) -> Option<Date> {
+    by_first_that_fits(formats, Parts { rest: text, may_be_rare: true }, round)
+}
+
+fn by_first_that_fits(formats: &str, text: Parts, round: Round) -> Option<Date> {
     each(formats).find_map(|format| match format {
         Format::Iso => calendar(text, round),
-        Format::Millis => Some(Date::new(epoch_millis(text)?, None)),
-        Format::Seconds => Some(Date::new(epoch_seconds(text, round)?, None)),
+        Format::Millis => Some(Date::new(epoch_millis(text.rest)?, None)),
+        Format::Seconds => Some(Date::new(epoch_seconds(text.rest, round)?, None)),
         Format::Named(pattern) | Format::Own(pattern) => pattern.parse(text, round),
     })
 }

@@ -1,6 +1,6 @@
 //! Java's patterns for dates, such as `yyyy-MM-dd HH:mm`. Names are English.
 
-use super::{Parts, Round, UNIX_EPOCH, civil, hours_and_minutes, iso_offset};
+use super::{CYCLE_YEARS, Parts, Round, UNIX_EPOCH, civil, hours_and_minutes, iso_offset};
 use jiff::civil::{Date, Time};
 use jiff::tz::Offset;
 use std::fmt::Write;
@@ -41,7 +41,7 @@ struct Found {
     minute: Option<i32>,
     second: Option<i32>,
     millis: Option<i32>,
-    offset_minutes: Option<i32>,
+    offset_seconds: Option<i32>,
 }
 
 impl<'a> Pattern<'a> {
@@ -75,14 +75,19 @@ impl<'a> Pattern<'a> {
             && self.text.matches('\'').count().is_multiple_of(2)
     }
 
-    pub fn parse(self, text: &str, round: Round) -> Option<super::Date> {
-        let mut text = Parts(text);
+    pub(super) fn parse(self, mut text: Parts, round: Round) -> Option<super::Date> {
         let mut found = Found::default();
         // What to go back to, for each optional section that is open.
         let mut sections = Vec::new();
         let mut items = self.items();
         while let Some(item) = items.next() {
             let fits = match item {
+                Item::Part(letter @ ('y' | 'u'), count @ (1 | 3..)) if text.may_be_rare => {
+                    let year = self.read_rare_year(letter, count, items.clone(), &mut text);
+                    year.map(|year| found.year = Some(year))
+                        .or_else(|| self.read(letter, count, &mut text, &mut found))
+                        .is_some()
+                }
                 Item::Part(letter, count) => self.read(letter, count, &mut text, &mut found).is_some(),
                 Item::Literal(literal) => text.literal(literal),
                 Item::Open => {
@@ -103,7 +108,7 @@ impl<'a> Pattern<'a> {
                 }
             }
         }
-        found.date(round).filter(|_| text.0.is_empty())
+        found.date(round).filter(|_| text.rest.is_empty())
     }
 
     pub fn render(self, millis: i64, offset: Offset, zone_name: Option<&str>) -> String {
@@ -122,7 +127,16 @@ impl<'a> Pattern<'a> {
             let mut number = |number: i64| _ = write!(out, "{number:0count$}");
             match (letter, count) {
                 ('y' | 'u', 2) => number(year.rem_euclid(100)),
+                // OpenSearch's format `year` has no plus.
+                ('y' | 'u', _)
+                    if year < 0 || year > 9999 && count == 4 && !(self.is_lenient && self.text == "uuuu") =>
+                {
+                    _ = write!(out, "{year:+0width$}", width = count + 1)
+                }
                 ('y' | 'u', _) => number(year),
+                ('Z', 5) if offset.seconds() % 60 != 0 => {
+                    _ = write!(out, "{}:{:02}", hours_and_minutes(offset, ":"), offset.seconds().abs() % 60)
+                }
                 ('M', ..3) => number(time.month().into()),
                 ('M', _) => out.push_str(name(MONTHS[time.month() as usize - 1], count)),
                 ('d', _) => number(time.day().into()),
@@ -137,7 +151,7 @@ impl<'a> Pattern<'a> {
                 ('V', _) => out.push_str(zone_name.unwrap_or(&iso_offset(offset))),
                 ('X', _) if offset.is_zero() => out.push('Z'),
                 ('x' | 'X', 1) if offset.seconds() % 3600 == 0 => out.push_str(&hours_and_minutes(offset, "")[..3]),
-                ('x' | 'X', ..3) | ('Z', ..4) => out.push_str(&hours_and_minutes(offset, "")),
+                ('x' | 'X', ..3) | ('Z', ..=3) => out.push_str(&hours_and_minutes(offset, "")),
                 ('x' | 'X', _) => out.push_str(&hours_and_minutes(offset, ":")),
                 _ => out.push_str(&iso_offset(offset)),
             }
@@ -164,20 +178,41 @@ impl<'a> Pattern<'a> {
             ('S', _) => found.millis = Some(text.millis("", count)?),
             ('f', _) => found.millis = Some((1..=9).rev().find_map(|width| text.millis("", width))?),
             // No rules of time zones are kept, since replicas could have different ones. An offset makes them needless.
-            ('V', _) if found.offset_minutes.is_some() => {
-                let rest = text.0.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "/_+-:".contains(it));
-                text.0 = Some(rest).filter(|rest| rest.len() < text.0.len())?;
+            ('V', _) if found.offset_seconds.is_some() => {
+                let rest = text.rest.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "/_+-:".contains(it));
+                text.rest = Some(rest).filter(|rest| rest.len() < text.rest.len())?;
             }
-            _ => found.offset_minutes = Some(text.zone()?),
+            _ => found.offset_seconds = Some(text.zone(matches!((letter, count), ('Z', 5) | ('V' | 'o', _)))?),
         }
         Some(())
+    }
+
+    /// Only four letters take a plus, and they need it for more digits. Numbers that follow at once keep their digits.
+    fn read_rare_year(
+        self,
+        letter: char,
+        count: usize,
+        next: impl Iterator<Item = Item<'a>>,
+        text: &mut Parts,
+    ) -> Option<i32> {
+        let digits = |item| match item {
+            Item::Part('M', count @ ..3) | Item::Part('d' | 'D' | 'H' | 'h' | 'm' | 's' | 'S', count) => Some(count),
+            _ => None,
+        };
+        let (after, fewest) = (next.map_while(digits).sum(), if self.is_lenient { 1 } else { count });
+        match text.rest.as_bytes().first()? {
+            b'-' if letter == 'u' => text.signed_year(fewest, after),
+            b'+' if count == 4 => text.signed_year(fewest, after),
+            _ if count < 4 || self.is_lenient => text.long_year("", 5, after),
+            _ => None,
+        }
     }
 
     fn has(self, wanted: char) -> bool {
         self.items().any(|item| matches!(item, Item::Part(letter, _) if letter == wanted))
     }
 
-    fn items(self) -> impl Iterator<Item = Item<'a>> {
+    fn items(self) -> impl Iterator<Item = Item<'a>> + Clone {
         let mut rest = self.text;
         std::iter::from_fn(move || {
             let first = rest.chars().next()?;
@@ -202,8 +237,9 @@ impl<'a> Pattern<'a> {
 
 impl Found {
     fn date(self, round: Round) -> Option<super::Date> {
-        let year = self.year.unwrap_or(1970) as i16;
-        let mut date = Date::new(year, self.month.unwrap_or(1) as i8, self.day.unwrap_or(1) as i8).ok()?;
+        let year = self.year.unwrap_or(1970);
+        let mut date =
+            Date::new((year % CYCLE_YEARS) as i16, self.month.unwrap_or(1) as i8, self.day.unwrap_or(1) as i8).ok()?;
         if let Some(day) = self.day_of_year {
             date = date.with().day_of_year(day as i16).build().ok()?;
         }
@@ -211,7 +247,10 @@ impl Found {
         let hour = or(self.hour.map(|hour| hour + 12 * i32::from(self.is_afternoon)), 23);
         let time = Time::new(hour as i8, or(self.minute, 59) as i8, or(self.second, 59) as i8, 0).ok()?;
         let seconds = date.to_datetime(time).duration_since(UNIX_EPOCH).as_secs();
-        Some(super::Date::new(seconds * 1000 + i64::from(or(self.millis, 999)), self.offset_minutes))
+        Some(
+            super::Date::new(seconds * 1000 + i64::from(or(self.millis, 999)), self.offset_seconds)
+                .after_cycles(year / CYCLE_YEARS),
+        )
     }
 }
 

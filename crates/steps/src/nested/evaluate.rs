@@ -149,7 +149,8 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         Query::Versions(scores) => return scores.iter().find(|it| it.0 == object.number as u64).map(|it| it.1.into()),
         // These have been rewritten.
         Query::Term(..) | Query::Synonyms(..) | Query::Blended(..) => false,
-        Query::Phrase(..) | Query::LoosePhrase(_) | Query::PhrasePrefix(_) | Query::Delegated(_) => false,
+        Query::Phrase(..) | Query::LoosePhrase(_) | Query::PhrasePrefix(_) | Query::Completed(_) => false,
+        Query::Delegated(_) => false,
         Query::Nearest(_) => false,
         // These cannot be asked of an object.
         Query::Ids(_) | Query::Script(_) | Query::PhraseBound(_) => false,
@@ -225,7 +226,7 @@ fn phrase_frequency(phrase: &WeighedPhrase, text: NestedText) -> f32 {
     let is_gap = |place: &usize| !stretches[*place].iter().flatten().any(Option::is_some);
     let places = (0..stretches.len().min(u64::BITS as usize)).filter(|place| !is_gap(place));
     if *slop == 0 || places.clone().count() < 2 {
-        return occurrences(stretches, has, 0..positions).count() as f32;
+        return occurrences(stretches, &phrase.origins.0, has, 0..positions).count() as f32;
     }
     let fills = |position: usize| {
         let can_fill = |place: &usize| stretches[*place].iter().flatten().flatten().any(|word| has(position, word));

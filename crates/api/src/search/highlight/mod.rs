@@ -236,7 +236,7 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
                 |position, word: &String| words.binary_search_by_key(&(position, word.as_str()), Word::key).is_ok();
             let first_at = |position| words.partition_point(|word| word.position < position);
             let starts = words[stretch.start].position..words[stretch.end - 1].position + 1;
-            for run in occurrences(stretches, is_at, starts) {
+            for run in occurrences(stretches, &[], is_at, starts) {
                 meter.check_time()?;
                 mark(first_at(run.start)..first_at(run.end), &mut has);
             }

@@ -286,3 +286,18 @@ fn an_unfinished_index_keeps_the_aliases_that_it_reserves() {
         json!([client.get("/_epochal/fills").ok()["fills"], client.get("/shop,stall/_alias").ok()])
     });
 }
+
+#[test]
+fn an_index_keeps_the_idle_options_that_it_was_given() {
+    let mappings = json!({"properties": {"title": {"type": "text", "term_vector": "with_positions_offsets"}}});
+    let fill = |client: &Client| {
+        client.put("/shop", json!({"settings": {"number_of_shards": 1}, "mappings": mappings})).ok();
+        client.put("/shop/_settings", json!({"number_of_replicas": 1})).ok();
+    };
+    assert_all_restores_keep(fill, |client| {
+        let shop = client.get("/shop?filter_path=*.mappings,*.settings.index.number_of_*,*.settings.index.asked").ok();
+        let settings = json!({"index": {"number_of_shards": "1", "number_of_replicas": "1"}});
+        assert_eq!(shop, json!({"shop": {"mappings": mappings, "settings": settings}}));
+        client.get("/_cat/indices/shop?format=json&h=pri").ok()
+    });
+}
