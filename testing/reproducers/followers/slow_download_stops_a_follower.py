@@ -55,7 +55,8 @@ def prepare(bucket, name, port, megabytes):
     for _ in range(megabytes // 2):
         source.must("POST", "/shop/_bulk?timeout=60s", [line for _ in range(20) for line in ({"index": {}}, {"thumbnail": noise(100_000)})])
     is_loaded.set()
-    assert source.has_saved(epoch := source.write("shop", "later", {}), name)
+    epoch = source.write("shop", "later", {})
+    assert source.has_saved(epoch, name)
     return follower, epoch, link
 
 
