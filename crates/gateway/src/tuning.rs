@@ -24,6 +24,8 @@ pub mod backlog {
     pub const SURGING: f64 = 1.25;
     /// In an overload, a write is let in only if it would take no more than this of its time, since some take longer than the mean.
     pub const PART_OF_A_TIMEOUT: f64 = 0.6;
+    /// But no timeout lowers its limit to less than this, or one hasty client could keep an overload from ending.
+    pub const LEAST_PART_OF_THE_LIMIT: f64 = 0.25;
     pub const RATE_MEMORY: Duration = Duration::from_secs(1);
     pub const RECOVERY: Duration = Duration::from_secs(1);
 }

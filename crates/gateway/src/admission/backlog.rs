@@ -14,11 +14,15 @@
 use crate::admission::patience::{Patience, Span, Standing};
 use crate::admission::share::Share;
 use crate::tuning::backlog::{
-    DRAINING, MAX_WORK, MILD, PART_OF_A_TIMEOUT, PERIOD, RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING,
+    DRAINING, LEAST_PART_OF_THE_LIMIT, MAX_WORK, MILD, PART_OF_A_TIMEOUT, PERIOD, RATE_MEMORY, RECOVERY, RUN,
+    RUNS_IF_MILD, SHORT_RUN, SURGING,
 };
 use crate::tuning::share::{LEAST_READS, LEAST_WRITES};
 use epochal_model::Epoch;
 use std::time::Duration;
+
+/// Half of so many is no queue, however low the limit has fallen.
+const FEW: usize = 8;
 
 pub(crate) struct Backlog {
     target: Duration,
@@ -109,6 +113,11 @@ impl Backlog {
         self.standing > 0
     }
 
+    /// Whether it is at least half full, though perhaps for too short a time to count as standing.
+    pub fn is_long(&self) -> bool {
+        2 * self.in_hand > self.limit().max(FEW)
+    }
+
     /// Whether a request that arrives now is one too many.
     pub fn refuses(&mut self, now: Duration) -> bool {
         self.refuses_within(Duration::MAX, now)
@@ -121,8 +130,8 @@ impl Backlog {
             return false;
         }
         let room = self.patience.room(self.target);
-        let (limit, mean) =
-            (self.exact_limit_for(room.min(time.min(2 * room).mul_f64(PART_OF_A_TIMEOUT))), self.mean_in_hand.0);
+        let part = (PART_OF_A_TIMEOUT * time.div_duration_f64(room)).clamp(LEAST_PART_OF_THE_LIMIT, 1.0);
+        let (limit, mean) = (part * self.exact_limit_for(room), self.mean_in_hand.0);
         // A limit below one is kept on average.
         let refuses = if limit < 1.0 { self.in_hand > 0 || mean > limit } else { self.in_hand >= limit as usize };
         let is_half_full = 2.0 * mean >= limit;

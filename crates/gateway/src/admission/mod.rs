@@ -89,8 +89,7 @@ impl Admission {
 
     /// The refusal for a write that has waited in vain, if that was behind too many others.
     pub fn overload_of_writes(&self) -> Option<Error> {
-        let writes = &self.door.lock().writes;
-        (writes.is_standing() || writes.is_shedding(self.host.now())).then(overloaded)
+        self.door.lock().has_a_queue_of_writes(self.host.now()).then(overloaded)
     }
 
     /// How many such requests are in hand, and whether more are being refused.
@@ -208,6 +207,13 @@ impl Door {
         if work == Work::Read {
             self.refusals.note_read(false, now);
         }
+    }
+
+    /// Writes pile up in a stall too, which is an outage.
+    fn has_a_queue_of_writes(&self, now: Duration) -> bool {
+        self.writes.is_standing()
+            || self.writes.is_shedding(now)
+            || self.writes.is_long() && !self.promptness.is_late(now)
     }
 
     /// A flood at a few groups is no reason to refuse writes, however many of the reads it is.

@@ -200,3 +200,37 @@ fn one_of_hundreds_of_gateways_refuses_before_its_few_requests_take_seconds() {
     assert!(seconds_of_reads_in_a_surge(1) > 1.0);
     assert!(seconds_of_reads_in_a_surge(GATEWAYS) < 0.3);
 }
+
+/// The door of a gateway whose writes have all been timing out for three seconds, with so many in hand.
+fn door_of_writes_that_time_out(in_hand: usize, epoch_at: fn(u64) -> u64) -> (Door, Duration) {
+    let (mut door, mut now) = (Door::new(Duration::ZERO), Duration::ZERO);
+    (0..in_hand).for_each(|_| door.writes.enter());
+    for millis in 1..3000 {
+        now = Duration::from_millis(millis);
+        let epoch = Epoch(epoch_at(millis));
+        door.promptness.observe(epoch, epoch, now);
+        door.writes.enter();
+        door.writes.lapse(epoch, now);
+    }
+    (door, now)
+}
+
+#[test]
+fn writes_that_time_out_are_an_overload_only_if_they_are_many_and_epochs_go_on() {
+    let refuses = |in_hand, epoch_at| {
+        let (mut door, now) = door_of_writes_that_time_out(in_hand, epoch_at);
+        [!door.admits(Work::Write, TIMEOUT, now), door.has_a_queue_of_writes(now)]
+    };
+    assert_eq!(refuses(500, |millis| millis / 50), [true, true]);
+    assert_eq!(refuses(50, |millis| millis / 50), [false, true]);
+    assert_eq!(refuses(5, |millis| millis / 50), [false, false]);
+    assert!(!refuses(500, |_| 1)[0]);
+    assert_eq!(refuses(50, |_| 1), [false, false]);
+}
+
+#[test]
+fn in_an_overload_a_write_with_little_time_is_refused_first() {
+    let (mut door, now) = door_of_writes_that_time_out(500, |millis| millis / 50);
+    (0..460).for_each(|_| door.writes.leave());
+    assert_eq!([TIMEOUT / 16, TIMEOUT].map(|time| door.admits(Work::Write, time, now)), [false, true]);
+}
