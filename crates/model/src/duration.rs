@@ -20,7 +20,8 @@ pub fn read_duration(text: &str) -> Option<Duration> {
     };
     // No unit makes it longer than so many days, which any clock can still add.
     let nanos = unit?.as_nanos() * u128::from(count.parse::<u64>().ok()?);
-    (nanos <= u128::from(u32::MAX) * NANOS_IN_A_DAY).then(|| Duration::from_nanos_u128(nanos))
+    (nanos <= u128::from(u32::MAX) * NANOS_IN_A_DAY)
+        .then(|| Duration::new((nanos / 1_000_000_000) as u64, (nanos % 1_000_000_000) as u32))
 }
 
 #[test]
