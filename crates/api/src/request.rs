@@ -13,8 +13,8 @@ use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind
 use epochal_platform::in_proportion_to;
 use hyper::{HeaderMap, Method, Uri};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -28,6 +28,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 const TIME_TO_REPLY: Duration = Duration::from_millis(10);
 /// More is kept back for each byte of a body, since a node that holds a huge one is slow to come to its timers.
 const TIME_FOR_A_BYTE: Duration = Duration::from_nanos(2);
+/// A wait sees within this time that its deadline has been brought forward.
+const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const MAY_DIFFER_IN_A_RETRY: &[&str] = &[
     "cluster_manager_timeout",
     "error_trace",
@@ -258,12 +260,14 @@ pub struct Deadline {
     bytes: AtomicUsize,
     /// For how many milliseconds its body was arriving at a fair pace.
     excused_ms: AtomicU64,
+    /// Set once its gateway is about to stop.
+    latest: Option<Arc<OnceLock<Instant>>>,
 }
 
 impl Clone for Deadline {
     fn clone(&self) -> Deadline {
         let (bytes, excused_ms) = (self.bytes.load(Relaxed).into(), self.excused_ms.load(Relaxed).into());
-        Deadline { timeout: self.timeout.clone(), bytes, excused_ms, ..*self }
+        Deadline { timeout: self.timeout.clone(), bytes, excused_ms, latest: self.latest.clone(), ..*self }
     }
 }
 
@@ -282,7 +286,35 @@ impl Deadline {
 
     /// For work that begins at this moment, on behalf of a request that arrived at some time of day.
     pub fn at(now: WallTime) -> Deadline {
-        Deadline { arrived: Instant::now(), now, timeout: OnceLock::new(), bytes: 0.into(), excused_ms: 0.into() }
+        Deadline {
+            arrived: Instant::now(),
+            now,
+            timeout: OnceLock::new(),
+            bytes: 0.into(),
+            excused_ms: 0.into(),
+            latest: None,
+        }
+    }
+
+    /// The same, but it is brought forward to an instant that may be set at any time, some seconds ahead.
+    pub fn no_later_than(self, latest: Arc<OnceLock<Instant>>) -> Deadline {
+        Deadline { latest: Some(latest), ..self }
+    }
+
+    fn latest(&self) -> Option<Instant> {
+        self.latest.as_ref()?.get().copied()
+    }
+
+    /// Whether the request has less than its own time, since its gateway stops.
+    pub fn is_brought_forward(&self) -> bool {
+        self.latest().is_some_and(|latest| latest < self.arrived + self.time_for_work())
+    }
+
+    /// Returns once no time is [left](Self::left).
+    pub async fn passed(&self) {
+        while !self.left().is_zero() {
+            tokio::time::sleep(self.left().min(PAUSE_BETWEEN_LOOKS)).await;
+        }
     }
 
     /// The first call wins, so that the URL overrides the body.
@@ -313,7 +345,8 @@ impl Deadline {
 
     /// How much longer the work may take.
     pub fn left(&self) -> Duration {
-        self.time_for_work().saturating_sub(self.arrived.elapsed())
+        let own = self.time_for_work().saturating_sub(self.arrived.elapsed());
+        self.latest().map_or(own, |latest| own.min(latest.saturating_duration_since(Instant::now())))
     }
 
     fn time_for_work(&self) -> Duration {
@@ -380,4 +413,11 @@ fn what_a_large_write_keeps_back_does_not_shrink_as_its_time_runs_out() {
         assert_eq!(deadline.left_beside(100_000_000), Duration::ZERO);
         assert!(deadline.left() > Duration::from_millis(190));
     });
+}
+
+#[test]
+fn the_shipped_balancer_outlasts_the_longest_timeout() {
+    let settings = include_str!("../../../deploy/haproxy.cfg");
+    let minutes = settings.lines().find_map(|line| line.trim().strip_prefix("timeout server ")?.strip_suffix('m'));
+    assert!(Duration::from_secs(60 * minutes.unwrap().parse::<u64>().unwrap()) > MAX_TIMEOUT);
 }

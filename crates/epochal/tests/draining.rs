@@ -1,6 +1,6 @@
-//! A node that is asked to stop fails no request.
+//! A node that is asked to stop fails no request that it has time for, and answers the others.
 
-use crate::harness::{Cluster, Ledger, Signal, assert_refused, epochal, signal, stdout, wait_until};
+use crate::harness::{Client, Cluster, Ledger, Signal, assert_refused, epochal, signal, stdout, wait_until};
 use serde_json::json;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -34,6 +34,44 @@ fn a_stopping_leader_says_so_answers_what_has_begun_and_hands_over() {
     let other = cluster.client((leader + 1) % 3);
     other.get("/late/_doc/1").expect(200);
     ledger.verify(&other);
+}
+
+#[test]
+fn a_stopping_gateway_answers_the_requests_that_would_outlast_it() {
+    let cluster = Cluster::start(3);
+    let (node, client, other) = (&cluster.nodes()[0], cluster.client(0), cluster.client(1));
+    client.put("/quiet", json!({"settings": {"index.changes": "after"}})).ok();
+    let lines = (0..20).flat_map(|id| [json!({"index": {"_id": id.to_string()}}), json!({"price": 1000})]);
+    client.post_lines("/shop/_bulk?timeout=60s", lines).ok();
+    let discount = |client: &Client| {
+        let path = "/shop/_update_by_query?timeout=600s&scroll_size=10&requests_per_second=0.01";
+        client.post(path, json!({"script": "ctx._source.price -= 10"}))
+    };
+    let in_flight = || {
+        let metrics = client.get("/metrics/gateway").text;
+        let lines = metrics.lines().filter(|line| line.starts_with("epochal_requests_in_flight{"));
+        lines.filter_map(|line| line.rsplit(' ').next()?.parse::<u32>().ok()).sum::<u32>()
+    };
+    let idle = in_flight();
+    std::thread::scope(|scope| {
+        let task = scope.spawn(|| discount(&client));
+        wait_until("the task has begun", || other.get("/shop/_count?q=price:990").ok()["count"] == 10);
+        let reads = [
+            ("/quiet/_changes?after=now&wait=5m&timeout=600s", 200),
+            ("/shop/_search?min_epoch=999999999&timeout=600s", 503),
+            ("/_tasks?wait_for_completion=true&timeout=600s", 503),
+            ("/_cluster/health?wait_for_nodes=9&timeout=600s", 503),
+        ];
+        let replies = reads.map(|(path, _)| scope.spawn(|| client.get(path)));
+        wait_until("all have arrived", || in_flight() == idle + 1 + reads.len() as u32);
+        signal(node.pid.unwrap(), Signal::TERM);
+        for (reply, (_, status)) in replies.into_iter().zip(reads) {
+            reply.join().unwrap().expect(status);
+        }
+        let task = task.join().unwrap();
+        assert!(task.status == 500 && task.text.contains("goes on, as the task ["), "{}", task.text);
+    });
+    assert_eq!(other.get("/shop/_count?q=price:990&timeout=60s").ok()["count"], 10);
 }
 
 #[test]

@@ -1,67 +1,92 @@
-//! Lets a gateway stop without failing a request.
+//! Lets a gateway stop without leaving a request unanswered, which a load balancer or a client would send again.
 //!
-//! It first says that it is not ready, and serves on while a load balancer takes note. Then it takes no more connections, and
-//! ends each one once its request has been answered.
+//! It first says that it is not ready, and serves on while the balancers take note. Then it takes no more connections, and brings
+//! the deadline of every request forward. So each endpoint gives the answer that it has for a timeout. A request that is still
+//! waiting after that is cut off, with a 503 if it only reads, and otherwise with an unknown outcome.
 
 use epochal_api::reply::Reply;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use epochal_gateway::Gateway;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 /// A gateway whose readiness has been asked for within this time is taken to be behind a load balancer.
 const PROBED_WITHIN: Duration = Duration::from_secs(60);
-/// For how long such a gateway serves on. Within these bounds, it waits for its requests to pause.
+/// For how long such a gateway serves on. Within these bounds, it waits until its balancers have noticed and its requests pause.
 const MIN_NOTICE: Duration = Duration::from_secs(3);
 const MAX_NOTICE: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_secs(1);
-/// How long requests that have begun may then take.
+/// HAProxy and Kubernetes take so many by default to give a gateway up.
+const FAILED_CHECKS: u32 = 3;
+/// Anybody may probe.
+const MAX_PROBERS: usize = 256;
+/// From the end of the notice until the requests' deadline, until they are cut off, and until their answers must have been sent.
+const TIME_TO_WORK: Duration = Duration::from_secs(7);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(9);
 const MAX_FINISHING: Duration = Duration::from_secs(10);
 
 /// Shared by a server and whoever is to stop it.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Drain(Arc<State>);
 
+#[derive(Default)]
 struct State {
-    began: Instant,
-    /// In seconds since it began, counted from 1. Zero if there has been none.
-    last_probe: AtomicU64,
+    probers: Mutex<BTreeMap<IpAddr, Prober>>,
     is_draining: AtomicBool,
     has_had_request: AtomicBool,
     /// The listener and each connection hold a receiver.
     is_closed: watch::Sender<bool>,
+    end: OnceLock<End>,
 }
 
-impl Default for Drain {
-    fn default() -> Drain {
-        let (last_probe, is_draining, has_had_request, is_closed) = Default::default();
-        Drain(Arc::new(State { began: Instant::now(), last_probe, is_draining, has_had_request, is_closed }))
+/// Whoever asks for the gateway's readiness from one address.
+struct Prober {
+    last: Instant,
+    /// Between its last two probes.
+    interval: Duration,
+    failed: u32,
+}
+
+impl Prober {
+    /// Whether it still probes, and may take the gateway for ready.
+    fn has_yet_to_notice(&self) -> bool {
+        self.failed < FAILED_CHECKS && self.last.elapsed() < 2 * self.interval
     }
+}
+
+/// What is left to the requests of a gateway that takes no more.
+#[derive(Clone, Copy)]
+pub(crate) struct End {
+    pub deadline: Instant,
+    /// No write takes effect after this, so it may be told that its outcome is unknown.
+    pub cut_off: Instant,
 }
 
 impl Drain {
     /// Returns once the server has answered its last request, which takes at most 25 seconds.
     pub async fn run(&self) {
-        let State { last_probe, is_draining, has_had_request, is_closed, .. } = &*self.0;
+        let State { probers, is_draining, has_had_request, is_closed, .. } = &*self.0;
         is_draining.store(true, Relaxed);
-        let last_probe = last_probe.load(Relaxed);
-        if last_probe > 0 && self.second() <= last_probe + PROBED_WITHIN.as_secs() {
-            let until_requests_pause = async {
+        if probers.lock().values().any(|prober| prober.last.elapsed() <= PROBED_WITHIN) {
+            let until_noticed = async {
                 sleep(MIN_NOTICE - PAUSE).await;
+                while probers.lock().values().any(Prober::has_yet_to_notice) {
+                    sleep(PAUSE / 10).await;
+                }
                 has_had_request.store(true, Relaxed);
                 while has_had_request.swap(false, Relaxed) {
                     sleep(PAUSE).await;
                 }
             };
-            let _ = timeout(MAX_NOTICE, until_requests_pause).await;
+            let _ = timeout(MAX_NOTICE, until_noticed).await;
         }
         is_closed.send_replace(true);
         let _ = timeout(MAX_FINISHING, is_closed.closed()).await;
-    }
-
-    fn second(&self) -> u64 {
-        self.0.began.elapsed().as_secs() + 1
     }
 
     /// Whether clients are to be sent elsewhere.
@@ -69,17 +94,34 @@ impl Drain {
         self.0.is_draining.load(Relaxed)
     }
 
+    /// For a connection that has been [closed](Hold::closed). It is the same for all.
+    pub(crate) fn end(&self, gateway: &Gateway) -> End {
+        *self.0.end.get_or_init(|| {
+            let (deadline, cut_off) = (Instant::now() + TIME_TO_WORK, Instant::now() + TIME_TO_ANSWER);
+            End { deadline, cut_off: cut_off.max(gateway.end_proposals(deadline)) }
+        })
+    }
+
     /// Takes note of a request, and answers it if it is a probe that must fail.
-    pub(crate) fn intercept(&self, path: &str) -> Option<Reply> {
+    pub(crate) fn intercept(&self, path: &str, client: IpAddr) -> Option<Reply> {
+        let is_draining = self.is_draining();
         if path != "/_epochal/ready" {
-            if self.is_draining() {
+            if is_draining {
                 self.0.has_had_request.store(true, Relaxed);
             }
             return None;
         }
-        self.0.last_probe.store(self.second(), Relaxed);
+        let (mut probers, now) = (self.0.probers.lock(), Instant::now());
+        let new = Prober { last: now, interval: Duration::ZERO, failed: 0 };
+        let prober = probers.entry(client).or_insert(new);
+        let interval = Some(now - prober.last).filter(|&it| it <= PROBED_WITHIN).unwrap_or_default();
+        *prober = Prober { last: now, interval, failed: prober.failed + u32::from(is_draining) };
+        if probers.len() > MAX_PROBERS {
+            let oldest = probers.values().map(|prober| prober.last).min();
+            probers.retain(|_, prober| Some(prober.last) != oldest);
+        }
         let body = br#"{"ready":false,"reason":"this node is stopping"}"#;
-        self.is_draining().then(|| Reply::new(503, body.to_vec()))
+        is_draining.then(|| Reply::new(503, body.to_vec()))
     }
 
     /// The drain waits until this has been dropped.
@@ -96,4 +138,29 @@ impl Hold {
     pub async fn closed(&mut self) {
         let _ = self.0.wait_for(|&is_closed| is_closed).await;
     }
+}
+
+#[test]
+fn the_notice_lasts_until_each_balancer_has_seen_three_checks_fail() {
+    let notice = |seconds_apart: &'static [u64]| {
+        epochal_platform::sim::World::run(0, |_| async move {
+            let drain = Drain::default();
+            let probe = async |(seconds, last_byte): (&u64, u8)| loop {
+                drain.intercept("/_epochal/ready", [10, 0, 0, last_byte].into());
+                sleep(Duration::from_secs(*seconds)).await;
+            };
+            let stop = async {
+                sleep(Duration::from_millis(12_500)).await;
+                let began = Instant::now();
+                drain.run().await;
+                began.elapsed().as_secs()
+            };
+            tokio::select! {
+                biased;
+                _ = futures::future::join_all(seconds_apart.iter().zip(0..).map(probe)) => unreachable!(),
+                seconds = stop => seconds,
+            }
+        })
+    };
+    assert_eq!([&[1][..], &[2], &[1, 4], &[6], &[50]].map(notice), [3, 6, 12, 15, 3]);
 }

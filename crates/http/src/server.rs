@@ -30,11 +30,15 @@ use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use std::future::poll_fn;
+use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{io, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{io, panic::AssertUnwindSafe, pin::pin, task::Poll, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, timeout_at};
 
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const PAUSE_BETWEEN_LOOKS_FOR_A_CLIENT: Duration = Duration::from_secs(1);
@@ -82,6 +86,11 @@ struct Line<'a> {
     /// Whether the client may or may not send the body, since it has asked for a `100 Continue`.
     may_withhold_body: AtomicBool,
     dates: &'a Dates,
+    client: IpAddr,
+    /// Set once the gateway takes no more requests.
+    latest_deadline: Arc<OnceLock<Instant>>,
+    /// Set if the one in hand must be answered at once, since the gateway stops. The connection is then polled.
+    is_cut_off: AtomicBool,
 }
 
 /// Marks a request whose URL hyper has cut short at a `#`.
@@ -90,6 +99,21 @@ struct HadFragment;
 
 fn is_read(method: &Method, work: Option<Work>) -> bool {
     work.map_or(method.is_safe(), |work| work == Work::Read)
+}
+
+/// Whether it may be sent again, whatever has become of it.
+fn only_reads(method: &Method, path: &str, work: Option<Work>) -> bool {
+    is_read(method, work) || Right::needed(method, path) == Some(Right::Read)
+}
+
+/// The answer to a request that has had too little time because its gateway stops.
+fn cut_short(only_reads: bool) -> Failure {
+    Failure::from(match only_reads {
+        true => ErrorKind::Unavailable.because("this gateway is stopping; try another"),
+        false => {
+            ErrorKind::OutcomeUnknown.because("this gateway is stopping, and the request may or may not take effect")
+        }
+    })
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled, or until it has been drained.
@@ -145,7 +169,8 @@ async fn accept_clients(
                 let _ = stream.set_nodelay(true).and_then(|()| crate::write_timeout::limit_unsent(&stream));
                 // Entered here and not in the task, so that a burst of strangers cannot outrun the lobby's bound.
                 let ticket = server.guard().map(|_| server.connections.enter_lobby(client.ip()));
-                tokio::spawn(server.clone().receive(stream, dates, ticket, server.drain.hold()).map(|()| drop(room)));
+                let receive = server.clone().receive((stream, client.ip()), dates, ticket, server.drain.hold());
+                tokio::spawn(receive.map(|()| drop(room)));
             }
             Err(error) => {
                 // Most likely out of file descriptors, which passes as other connections close.
@@ -182,9 +207,23 @@ impl Server {
         }
     }
 
-    async fn receive(self: Arc<Server>, mut stream: TcpStream, dates: Dates, ticket: Option<Ticket>, hold: Hold) {
-        let (was_jammed, may_withhold_body) = Default::default();
-        let line = &Line { socket: stream.as_raw_fd(), was_jammed, may_withhold_body, dates: &dates };
+    async fn receive(
+        self: Arc<Server>,
+        (mut stream, client): (TcpStream, IpAddr),
+        dates: Dates,
+        ticket: Option<Ticket>,
+        hold: Hold,
+    ) {
+        let (was_jammed, may_withhold_body, latest_deadline, is_cut_off) = Default::default();
+        let line = &Line {
+            socket: stream.as_raw_fd(),
+            was_jammed,
+            may_withhold_body,
+            dates: &dates,
+            client,
+            latest_deadline,
+            is_cut_off,
+        };
         let stream = Dated::around(&mut stream, &dates);
         let Some((guard, ticket)) = self.guard().zip(ticket) else {
             return self.converse(stream, line, &self.connections.visit_without_key(), hold).await;
@@ -224,8 +263,16 @@ impl Server {
             biased;
             ended = absorbing_self_wakes(connection.as_mut()) => ended,
             () = hold.closed() => {
+                let end = self.drain.end(&self.gateway);
+                line.latest_deadline.get_or_init(|| end.deadline);
                 connection.as_mut().graceful_shutdown();
-                connection.await
+                match Box::pin(timeout_at(end.cut_off, connection.as_mut())).await {
+                    Ok(ended) => ended,
+                    Err(_) => {
+                        line.is_cut_off.store(true, Relaxed);
+                        connection.await
+                    }
+                }
             }
         };
         if let Err(error) = ended {
@@ -239,9 +286,9 @@ impl Server {
         line: &Line<'_>,
         visit: &Visit<'_>,
     ) -> io::Result<hyper::Response<Body>> {
-        let &Line { socket, ref was_jammed, ref may_withhold_body, dates } = line;
+        let &Line { socket, ref was_jammed, ref may_withhold_body, dates, ref is_cut_off, .. } = line;
         may_withhold_body.store(request.headers().contains_key(EXPECT), Relaxed);
-        let deadline = Deadline::start(since_arrival(socket));
+        let deadline = Deadline::start(since_arrival(socket)).no_later_than(line.latest_deadline.clone());
         let passage = self.more_endpoints.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
         // JavaScript's client would try to inflate the body that a HEAD's answer lacks.
@@ -253,6 +300,9 @@ impl Server {
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
         let watch = watch_client(socket, is_read(request.method(), work), was_jammed.swap(false, Relaxed));
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let only_reads = || only_reads(&method, uri.path(), work);
+        let cut_off = poll_fn(|_| if is_cut_off.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending });
         let outcome = {
             // Pinned where it is made, since it is large to move.
             let answer = pin!(self.answer((request, line, work), &account, &deadline, &warnings, visit, &mut pretty));
@@ -263,9 +313,13 @@ impl Server {
                     was_jammed.store(true, Relaxed);
                     Err(refusal?)
                 }
+                () = cut_off => Err(cut_short(only_reads())),
             }
         };
         let reply = outcome.unwrap_or_else(|failure| {
+            // It has not had its own time, and would have that at another gateway.
+            let is_early = matches!(failure.status, 408 | 429) && deadline.is_brought_forward() && only_reads();
+            let failure = if is_early { cut_short(true) } else { failure };
             // A retry does not learn which build may have answered the first copy, so only the client that needs it gets one.
             let has_uuid = !has_key || needs_bare_errors;
             failure.for_request(has_key).with_uuid(has_uuid).into()
@@ -309,7 +363,7 @@ impl Server {
         pretty: &mut bool,
     ) -> Result<Reply> {
         let (head, body) = request.into_parts();
-        if let Some(unready) = self.drain.intercept(head.uri.path()) {
+        if let Some(unready) = self.drain.intercept(head.uri.path(), line.client) {
             return Ok(unready);
         }
         let upload = Upload::new(body, work == Some(Work::Write));
@@ -386,8 +440,7 @@ impl Server {
         }
         let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.more_endpoints)));
         let running = pin!(self.aside.run(account, deadline, endpoint));
-        let only_reads = || is_read || Right::needed(&head.method, head.uri.path()) == Some(Right::Read);
-        let mut reply = match added.as_ref().filter(|_| only_reads()) {
+        let mut reply = match added.as_ref().filter(|_| only_reads(&head.method, head.uri.path(), work)) {
             Some(added) => added.while_valid(&self.gateway, running).await?,
             None => running.await?,
         };

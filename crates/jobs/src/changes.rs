@@ -72,8 +72,9 @@ pub async fn read(mut request: Request<'_>, name: &str) -> Result<Reply> {
                 .because("this gateway is cut off from the majority; try another")
                 .into());
         }
+        let may_wait = Instant::now() < until && !request.deadline.is_brought_forward();
         match &read.value {
-            Ok((index, page)) if page.changes.is_empty() && !page.has_more && Instant::now() < until => {
+            Ok((index, page)) if page.changes.is_empty() && !page.has_more && may_wait => {
                 start = Start::Cursor(Cursor { cluster, index: index.id, position: page.next });
                 sleep(backoff.pause().min(until - Instant::now())).await;
             }

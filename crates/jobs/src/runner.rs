@@ -85,7 +85,7 @@ impl Jobs {
         // Until it retries, the run itself ends by the deadline, and can say whether it has had an effect.
         let detached = async {
             if waits {
-                sleep(deadline.left()).await;
+                deadline.passed().await;
             }
             news.wait_for(|news| news.job.is_some() || waits && news.is_retrying).await.is_ok()
         };
@@ -102,9 +102,11 @@ impl Jobs {
                 Ok(Reply::new(status, body.into_bytes()))
             }
             (None, task) => {
+                let outlasted =
+                    if deadline.is_brought_forward() { "this gateway, which is stopping" } else { "its [timeout]" };
                 let task = task.map(|task| format!(", as the task [{task}]")).unwrap_or_default();
                 Err(ErrorKind::OutcomeUnknown
-                    .because(format!("it has outlasted its [timeout], and goes on{task}"))
+                    .because(format!("it has outlasted {outlasted}, and goes on{task}"))
                     .into())
             }
         }

@@ -281,3 +281,22 @@ fn an_instalment_that_needs_too_much_memory_is_applied_in_parts() {
         assert_stored(cluster, &writes, |_| true).await;
     });
 }
+
+#[test]
+fn a_bulk_whose_time_is_cut_short_says_which_items_to_send_again() {
+    Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+        create_index(cluster).await;
+        let (slow, writes) = (cluster.impose(&GROUPS, &[SlowNetwork(SECOND / 10)]), bulk("cut", 900));
+        let bulk = large_bulk(&writes);
+        let write = async move |it: Gateway| {
+            let began = tokio::time::Instant::now();
+            let left =
+                || if began.elapsed() < SECOND { 600 * SECOND } else { (3 * SECOND).saturating_sub(began.elapsed()) };
+            it.write_bulk(&Account::unlimited(), bulk, None, left(), left).await
+        };
+        let outcomes = cluster.run_on(GATEWAYS[0], write).unwrap().await.unwrap().unwrap().outcomes;
+        assert!(outcomes[0].result.is_ok() && outcomes.iter().any(|outcome| outcome.result.is_err()));
+        cluster.lift(slow);
+        assert_stored(cluster, &writes, |at| outcomes[at].result.is_ok()).await;
+    });
+}

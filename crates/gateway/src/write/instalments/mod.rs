@@ -81,23 +81,27 @@ struct Run<'a> {
     outcomes: Mutex<Vec<Option<WriteOutcome>>>,
     timeout: Duration,
     ends: Instant,
+    time_left: TimeLeft<'a>,
 }
+
+/// It falls at once if the gateway is to stop.
+type TimeLeft<'a> = &'a (dyn Fn() -> Duration + Sync);
 
 impl Gateway {
     /// Like [`Gateway::write_for`], but in instalments if one epoch will not do. Without a key, the items that there was no time for
-    /// fail for want of room. `time_for_instalments` is asked once it comes to those, and tells how long they may take.
+    /// fail for want of room. `time_for_instalments` is asked only if it comes to those, and tells how much longer they may take.
     pub async fn write_bulk(
         &self,
         account: &Account,
         bulk: Bulk,
         key: Option<IdempotencyKey>,
         timeout: Duration,
-        time_for_instalments: impl FnOnce() -> Duration + Send,
+        time_for_instalments: impl Fn() -> Duration + Send + Sync,
     ) -> Result<BulkOutcome, Error> {
         let bytes = size_of_val(&bulk.writes[..]);
         let outcome = match bulk.is_large {
-            true => Box::pin(self.write_large_bulk(account, &bulk, key, time_for_instalments())).await,
-            false => self.write_small_bulk(account, &bulk, key, timeout, time_for_instalments).await,
+            true => Box::pin(self.write_large_bulk(account, &bulk, key, &time_for_instalments)).await,
+            false => self.write_small_bulk(account, &bulk, key, timeout, &time_for_instalments).await,
         };
         in_proportion_to(bytes, || drop(bulk));
         outcome
@@ -109,7 +113,7 @@ impl Gateway {
         bulk: &Bulk,
         key: Option<IdempotencyKey>,
         timeout: Duration,
-        time_for_instalments: impl FnOnce() -> Duration + Send,
+        time_for_instalments: TimeLeft<'_>,
     ) -> Result<BulkOutcome, Error> {
         let (began, before) = (Instant::now(), key.and_then(|_| self.0.watermarks.last_view()));
         let writes = in_proportion_to(size_of_val(&bulk.writes[..]), || bulk.writes.clone());
@@ -120,7 +124,7 @@ impl Gateway {
         }
         let (epoch, took) = (outcomes[0].epoch, began.elapsed());
         let go_on = async {
-            let run = Run::new(self, account, bulk, Form::Present, time_for_instalments());
+            let run = Run::new(self, account, bulk, Form::Present, time_for_instalments(), time_for_instalments);
             match run.view_of(epoch).await {
                 Ok(view) if view.catalog.cluster_version_at(epoch) >= ClusterVersion::V11 => {}
                 Err(error) if key.is_some() => return Err(unfinished(error)),
@@ -141,8 +145,9 @@ impl Gateway {
         account: &Account,
         bulk: &Bulk,
         key: Option<IdempotencyKey>,
-        timeout: Duration,
+        time_left: TimeLeft<'_>,
     ) -> Result<BulkOutcome, Error> {
+        let timeout = time_left();
         let ends = Instant::now() + timeout;
         let left = || ends.saturating_duration_since(Instant::now());
         let form = match self.is_at(ClusterVersion::V11, timeout).await? {
@@ -153,7 +158,7 @@ impl Gateway {
         // The upgrade may be finished between two copies of a request, or while both run. Each takes the other's key for reused.
         let forms = [Form::Whole, Form::OfVersion10, Form::Present];
         let keys = forms.map(|form| key.map(|key| Keyed::begin(self, keys::of_first(key, form), left())));
-        let run = |form| Run::new(self, account, bulk, form, left());
+        let run = |form| Run::new(self, account, bulk, form, left(), time_left);
         let reused = match run(form).apply(keys[form as usize].clone()).await {
             Err(error) if error.kind == ErrorKind::KeyReused => error,
             outcome => return outcome,
@@ -171,13 +176,20 @@ impl Gateway {
 }
 
 impl<'a> Run<'a> {
-    fn new(gateway: &'a Gateway, account: &'a Account, bulk: &'a Bulk, form: Form, timeout: Duration) -> Run<'a> {
+    fn new(
+        gateway: &'a Gateway,
+        account: &'a Account,
+        bulk: &'a Bulk,
+        form: Form,
+        timeout: Duration,
+        time_left: TimeLeft<'a>,
+    ) -> Run<'a> {
         let (aims, outcomes) = Default::default();
-        Run { gateway, account, bulk, form, aims, outcomes, timeout, ends: Instant::now() + timeout }
+        Run { gateway, account, bulk, form, aims, outcomes, timeout, ends: Instant::now() + timeout, time_left }
     }
 
     fn left(&self) -> Duration {
-        self.ends.saturating_duration_since(Instant::now())
+        self.ends.saturating_duration_since(Instant::now()).min((self.time_left)())
     }
 
     /// One whose catalog has all that was decided up to an epoch which is visible.

@@ -119,7 +119,10 @@ impl<'a> Run<'a> {
                 else => break,
             }
         }
-        let no_time = || ErrorKind::NoRoom.because("not applied: the bulk's [timeout] ran out; send this item again");
+        let no_time = || {
+            ErrorKind::NoRoom
+                .because("not applied: the bulk's [timeout] ran out, or its gateway is stopping; send this item again")
+        };
         failure.or_else(|| (!unsent.is_empty()).then(no_time)).map_or(Ok(()), Err)
     }
 
