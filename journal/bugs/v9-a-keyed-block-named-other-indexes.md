@@ -19,3 +19,5 @@ And after a 503, a retry would block the index that the name once meant.
 **What it cost.** With a key, these two requests take one more epoch and one more receipt.
 
 **What is still open.** `keyed_block_of_long_names_names_other_indexes.py` shows the retries of a list of over 1 KB, and is expected to fail. No script shows the race of two copies.
+
+Both have [since been fixed](v11-k19-a-keyed-block-named-other-indexes.md).

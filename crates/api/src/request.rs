@@ -233,7 +233,7 @@ impl<'a> Request<'a> {
         key.of(self.owner).of_application(self.application)
     }
 
-    /// The indexes that the answer is to name, given those that this copy is about to change under a key. Unlike a
+    /// Before cluster version 11, the indexes that the answer is to name, given those that this copy is about to change under a key. Unlike a
     /// [choice](Self::first_choice), an earlier copy's count only if its change has been decided.
     pub async fn names_to_report(&self, key: Option<IdempotencyKey>, own: Vec<String>) -> Result<Vec<String>> {
         let Some(whole) = key else { return Ok(own) };

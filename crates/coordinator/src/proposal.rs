@@ -343,6 +343,8 @@ pub enum Outcome {
     /// Nothing was done, as the batch's [read set](crate::ReadSet) of this epoch may not hold. It may be proposed again under
     /// the same id, with that of a later epoch.
     Overtaken(Epoch),
+    /// The indexes that a keyed request has closed or blocked. From cluster version 11.
+    Changed(Vec<String>),
 }
 
 /// Why a request was left out.

@@ -1,5 +1,6 @@
 //! The endpoints of jobs on whole clusters in the simulator, under seeded faults.
 
+mod blocks;
 mod bucket;
 mod by_query;
 mod changes;

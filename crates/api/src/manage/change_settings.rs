@@ -56,10 +56,8 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     })
     .await?;
     let (epoch, chosen) = (chosen.epoch, chosen.value);
-    let names = chosen.iter().flatten().map(|(.., name)| name.clone()).collect();
-    let names = request.names_to_report(terms.key.filter(|_| are_reported), names).await?;
     let chosen = chosen.and_then(|chosen| {
-        let unchanged = |(id, own, _)| shards.is_none_or(|asked| asked == own).then_some(id);
+        let unchanged = |(id, own, name)| shards.is_none_or(|asked| asked == own).then_some((id, name));
         chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
     });
     let change = SettingsChange { settings: kept, preserves_existing, chosen_at: Since(Some(epoch)) };
@@ -93,19 +91,15 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
             .inspect(|_| request.warnings.add(&format!("[index.analysis] stays, since {}", error.reason))),
         change => change,
     };
-    let time = request.deadline.left();
     let changed = match chosen {
-        Ok(ids) if !needs_schema => {
-            request.gateway.change_settings(ids, change, terms, time).await.map_err(Failure::from)
+        Ok(chosen) if needs_schema => {
+            let (ids, names) = chosen.into_iter().unzip();
+            let (among, time) = (Remapped::Among(ids, epoch), request.deadline.left());
+            request.gateway.remap_all(among, with_analysis, terms, time).await.map(|()| names).map_err(Failure::from)
         }
-        Ok(ids) => {
-            let among = Remapped::Among(BTreeSet::from_iter(ids), epoch);
-            request.gateway.remap_all(among, with_analysis, terms, time).await.map_err(Failure::from)
-        }
-        Err(failure) => indexes::refuse_unless_applied(&request, terms.key, failure).await,
+        chosen => indexes::change_chosen(&request, chosen, change, terms, are_reported).await,
     };
-    changed.map_err(|failure| names::name_missing_index(failure, expression.unwrap_or("*")))?;
-    Ok(names)
+    changed.map_err(|failure| names::name_missing_index(failure, expression.unwrap_or("*")))
 }
 
 /// `PUT /{index}/_block/{kind}`

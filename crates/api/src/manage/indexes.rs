@@ -10,9 +10,9 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::json::Object;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{Read, ReadOptions, Reader, Remapped};
+use epochal_gateway::{Read, ReadOptions, Reader, Remapped, Terms};
 use epochal_model::{
-    Alias, AliasChange, AnalysisRules, ErrorKind, IdempotencyKey, Index, Schema, SettingsChange, TemplateKind,
+    Alias, AliasChange, AnalysisRules, ErrorKind, IdempotencyKey, Index, IndexId, Schema, SettingsChange, TemplateKind,
     check_index_name,
 };
 use serde_json::{Value as Json, json};
@@ -358,16 +358,37 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     let chosen =
         read_as(&mut request, Some(expression), Selection::changing, |_, index| (index.id, index.name.clone()));
     let chosen = chosen.await?;
-    let names = chosen.value.iter().flatten().map(|(_, name)| name.clone()).collect();
-    let names = request.names_to_report(terms.key.filter(|_| is_closed), names).await?;
-    let ids = match chosen.value {
-        Ok(chosen) => chosen.into_iter().map(|(id, _)| id).collect(),
-        Err(failure) => return refuse_unless_applied(&request, terms.key, failure).await.map(|()| names),
-    };
     let settings = [(Schema::CLOSED.into(), is_closed.then(|| "true".into()))].into();
     let change = SettingsChange { settings, preserves_existing: false, chosen_at: Since(Some(chosen.epoch)) };
-    request.gateway.change_settings(ids, change, terms, request.deadline.left()).await?;
-    Ok(names)
+    change_chosen(&request, chosen.value, change, terms, is_closed).await
+}
+
+/// Changes the settings of the indexes that this copy of a request has chosen, unless an earlier one has been decided. If the answer
+/// lists them, it gives the names of those that were changed.
+pub(super) async fn change_chosen(
+    request: &Request<'_>,
+    chosen: Result<Vec<(IndexId, String)>>,
+    change: SettingsChange,
+    terms: Terms,
+    lists_them: bool,
+) -> Result<Vec<String>> {
+    let Request { gateway, deadline, .. } = request;
+    let key = terms.key.filter(|_| lists_them);
+    let (ids, own): (Vec<_>, Vec<_>) = chosen.iter().flatten().cloned().unzip();
+    let is_in_receipt = key.is_some() && gateway.is_at(ClusterVersion::V11, deadline.left()).await?;
+    let names = if is_in_receipt { own } else { request.names_to_report(key, own).await? };
+    if let Err(failure) = chosen {
+        refuse_unless_applied(request, terms.key, failure).await?;
+        if !is_in_receipt {
+            return Ok(names);
+        }
+    }
+    match gateway.change_settings(ids, change, terms, deadline.left()).await? {
+        Some(changed) => Ok(changed),
+        // Its first copy came before the upgrade was finished.
+        None if is_in_receipt => request.names_to_report(key, names).await,
+        None => Ok(names),
+    }
 }
 
 /// Has nothing to do, as an acknowledged write is already visible and durable, and segments merge by themselves.

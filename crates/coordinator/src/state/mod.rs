@@ -6,6 +6,7 @@
 mod api_keys;
 mod bars;
 mod change_logs;
+mod changed_indexes;
 pub(crate) mod eras;
 mod fills;
 mod global_state;
@@ -122,6 +123,7 @@ pub(crate) struct State {
     footprints: Since<9, VecDeque<(Epoch, crate::Footprint)>>,
     pub stamps: Since<10, Stamps>,
     pub eras: Since<10, eras::Eras>,
+    kept_names: Since<11, changed_indexes::KeptNames>,
 }
 
 /// The epoch being sealed.

@@ -4,6 +4,7 @@
 //! The keys of the batches that follow a bookmark are kept in its receipt, and are taken only while it stands. So however
 //! long a copy of the request is held up, it finds the key of a batch that has been applied, or can apply none.
 
+use super::changed_indexes::ChangedIndexes;
 use super::keys::{KEY_TTL, reused};
 use super::{Draft, State};
 use crate::catalog::{Limits, Pin};
@@ -28,6 +29,7 @@ pub(super) struct KeyReceipt {
     /// When it was made, or last had a batch added.
     changed: Epoch,
     expires: LogTime,
+    indexes: Since<11, Option<ChangedIndexes>>,
     /// A change to the catalog has no bookmark.
     outcome: Result<Option<Bookmark>, Error>,
     /// The hash of the body, and the epoch, of each batch since the bookmark. By their keys.
@@ -48,7 +50,8 @@ impl KeyReceipt {
     fn bytes(&self) -> usize {
         let of_bookmark = |bookmark: &Option<Bookmark>| bookmark.as_ref().map_or(0, |it| it.state.len());
         let of_outcome = self.outcome.as_ref().map_or_else(|error| error.reason.len(), of_bookmark);
-        BYTES_FOR_EACH + of_outcome + BYTES_FOR_A_BATCH * self.batches.len()
+        let of_indexes = self.indexes.0.as_ref().map_or(0, ChangedIndexes::bytes);
+        BYTES_FOR_EACH + of_outcome + of_indexes + BYTES_FOR_A_BATCH * self.batches.len()
     }
 
     fn bookmark(&self) -> Option<&Bookmark> {
@@ -199,6 +202,7 @@ impl State {
         for receipts in self.receipts_of_applications.0.values_mut().chain([&mut self.receipts.0]) {
             receipts.retain(|_, receipt| now <= receipt.expires);
         }
+        self.kept_names.0.forget_expired(now);
         self.receipts_of_applications.0.retain(|_, receipts| !receipts.is_empty());
     }
 
@@ -213,7 +217,17 @@ impl State {
         let offered = if let Intent::Bookmark(new) = &intent { new.pin } else { None };
         let place = self.place_of(key.with_body(), key);
         let former = self.pin_of(place);
-        let outcome = self.recall_or_carry_out(key, intent, limits, draft);
+        let is_of_settings = matches!(intent, Intent::ChangeSettings(..));
+        let changed = self.receipt_of(key).is_none().then(|| self.keep_names(&intent)).flatten();
+        let mut outcome = self.recall_or_carry_out(key, intent, limits, draft);
+        if is_of_settings && matches!(outcome, Ok(Outcome::Done)) {
+            let receipt = self.receipts_mut(place.application).get_mut(&place.request);
+            let changed = receipt.and_then(|receipt| {
+                receipt.indexes.0 = receipt.indexes.0.take().or(changed);
+                receipt.indexes.0.clone()
+            });
+            outcome = Ok(changed.map_or(Outcome::Done, |changed| Outcome::Changed(self.kept_names.0.of(&changed))));
+        }
         let standing = self.pin_of(place);
         for pin in [former, offered].into_iter().flatten().filter(|&pin| Some(pin) != standing) {
             self.close_point_in_time(pin);
@@ -288,7 +302,15 @@ impl State {
         let first = ForFollowers { key: (key.key, key.body), confirmed: None };
         let for_followers = Since(is_at_11.then(|| former.flatten().unwrap_or(first)));
         let (expires, batches) = (now + KEY_TTL, BTreeMap::new());
-        let receipt = KeyReceipt { owner, changed: self.sealed, expires, outcome: kept, batches, for_followers };
+        let receipt = KeyReceipt {
+            owner,
+            changed: self.sealed,
+            expires,
+            outcome: kept,
+            batches,
+            for_followers,
+            indexes: Since(None),
+        };
         self.receipts_mut(place.application).insert(place.request, receipt);
         self.confirm_if_due(place, is_decided);
         outcome
@@ -303,7 +325,7 @@ impl State {
                 receipt.bytes() * if is_own { 2 } else { 1 }
             })
         });
-        if weights.sum::<usize>() >= MAX_BYTES {
+        if weights.sum::<usize>() + self.kept_names.0.bytes() >= MAX_BYTES {
             let reason = "too many idempotency keys are in use for requests other than writes of documents";
             return Err(ErrorKind::Overloaded.because(reason));
         }

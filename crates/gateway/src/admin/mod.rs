@@ -166,15 +166,19 @@ impl Gateway {
     }
 
     /// Changes the settings of some indexes in one epoch, or of none of them. It passes over those that are gone.
+    /// If a key has closed or blocked them at cluster version 11 or later, this gives their names, the same for every copy.
     pub async fn change_settings(
         &self,
         indexes: Vec<IndexId>,
         change: SettingsChange,
         terms: Terms,
         timeout: Duration,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Vec<String>>, Error> {
         let due = self.due(terms.key, timeout);
-        self.0.define(Intent::ChangeSettings(indexes, change), terms, &due).await.map(drop)
+        match self.0.define(Intent::ChangeSettings(indexes, change), terms, &due).await? {
+            Outcome::Changed(names) => Ok(Some(names)),
+            _ => Ok(None),
+        }
     }
 
     /// Makes all the changes in one epoch, or none of them.
