@@ -1,6 +1,7 @@
 //! New fields that travel with the writes which bring them, so that neither takes effect without the other.
 
 use crate::{Batch, Intent, Outcome, Target};
+use epochal_compat::Since;
 use epochal_model::{Epoch, IndexId, MappingChange};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap};
@@ -16,6 +17,8 @@ pub struct Growth {
     pub changes: Vec<(Target, MappingChange)>,
     /// Why its gateway expects the fields to be stored.
     pub read_set: ReadSet,
+    /// The last epoch that the catalog of their rehearsal covered.
+    pub rehearsed_at: Since<11, Option<Epoch>>,
 }
 
 /// How far a write can change what becomes of a later one to its document. Each includes those before it.

@@ -502,3 +502,65 @@ fn a_template_suits_its_definition_to_a_date_an_object_and_an_array() {
         assert_eq!(mapped, cases.map(|(.., expected)| expected));
     });
 }
+
+/// Sends a write that brings a field and its rival, which leaves at many moments. `race` gives the write's URL and body, and the
+/// rival's, once it has prepared their index.
+fn assert_a_loser_maps_nothing(race: impl AsyncFn(&Rig<'_>) -> [(&'static str, String); 2]) {
+    for_seeds(1, shape, async |rig| {
+        let mut outcomes = BTreeSet::new();
+        for after in (0..60).step_by(3) {
+            let [write, rival] = race(rig).await;
+            let send = async |node, after: u32, (line, body): (&str, String)| {
+                sleep(SECOND * after / 1000).await;
+                rig.send(node, line, None, &body).await.unwrap()
+            };
+            let ((status, answer), _) = join(send(0, 30, write), send(1, after, rival)).await;
+            assert_eq!(type_of(rig, "weight").await.is_null(), status >= 400, "after {after} ms: {answer}");
+            outcomes.insert(status >= 400);
+            rig.must("DELETE /shop", "").await;
+        }
+        assert_eq!(outcomes.len(), 2);
+    });
+}
+
+#[test]
+fn a_write_that_no_longer_fits_a_mapping_which_has_just_changed_maps_nothing() {
+    let number = json!({"type": "long"});
+    let properties = json!({"title": {"type": "keyword"}, "extra": {"dynamic": false}, "offers": {"type": "nested"}});
+    for (line, change) in [
+        ("PUT /shop/_mapping", json!({"properties": {"title": {"type": "keyword", "fields": {"n": number}}}})),
+        ("PUT /shop/_mapping", json!({"properties": {"extra": {"properties": {"size": number}}}})),
+        ("PUT /shop/_settings", json!({"mapping.nested_objects.limit": 1})),
+    ] {
+        assert_a_loser_maps_nothing(async |rig| {
+            rig.must("PUT /shop", json!({"mappings": {"properties": properties}})).await;
+            let document = json!({"weight": 2, "title": "oak", "extra": {"size": "large"}, "offers": [{}, {}]});
+            [("PUT /shop/_doc/1", document.to_string()), (line, change.to_string())]
+        });
+    }
+}
+
+#[test]
+fn a_patch_whose_document_has_just_got_its_last_nested_objects_maps_nothing() {
+    assert_a_loser_maps_nothing(async |rig| {
+        let properties = json!({"offers": {"type": "nested"}, "bids": {"type": "nested"}});
+        let settings = json!({"mapping.nested_objects.limit": 10});
+        rig.must("PUT /shop", json!({"settings": settings, "mappings": {"properties": properties}})).await;
+        rig.must("PUT /shop/_doc/1", json!({"offers": []})).await;
+        let patch = json!({"doc": {"weight": 2, "bids": [{}]}, "doc_as_upsert": true});
+        [patch, json!({"doc": {"offers": vec![json!({}); 10]}})].map(|body| ("POST /shop/_update/1", body.to_string()))
+    });
+}
+
+#[test]
+fn a_patch_whose_document_a_small_script_has_just_filled_up_maps_nothing() {
+    assert_a_loser_maps_nothing(async |rig| {
+        let picture = json!({"type": "object", "enabled": false});
+        rig.must("PUT /shop", json!({"mappings": {"properties": {"a": picture, "b": picture}}})).await;
+        rig.must("PUT /shop/_doc/1", json!({})).await;
+        let patch = json!({"doc": {"weight": 2, "b": "x".repeat(70_000)}, "doc_as_upsert": true});
+        let script = "def s = 'x'; for (int i = 0; i < 16; i++) { s += s } \
+                      ctx._source.a = []; for (int i = 0; i < 255; i++) { ctx._source.a.add(s) }";
+        [patch, json!({"script": script})].map(|body| ("POST /shop/_update/1?timeout=1m", body.to_string()))
+    });
+}

@@ -19,6 +19,7 @@
 
 mod collections;
 mod dates;
+mod enlarging;
 mod formula;
 mod halves;
 mod heap;

@@ -140,7 +140,11 @@ fn changes_wait_for_longer_each_time_that_a_batch_has_come_too_late() {
     };
     let waits = |precedence: &mut Precedence, change: &MappingChange, now| {
         let target = batch().targets.remove(0);
-        let growth = crate::Growth { changes: vec![(target.clone(), change.clone())], read_set: Default::default() };
+        let growth = crate::Growth {
+            changes: vec![(target.clone(), change.clone())],
+            read_set: Default::default(),
+            rehearsed_at: Default::default(),
+        };
         let bringer = crate::Batch { growth: epochal_compat::Since(Some(growth.into())), ..batch() };
         let holds_back = precedence.holds_back(catalog, Duration::from_secs(now));
         let waits = |gateway, intent| {

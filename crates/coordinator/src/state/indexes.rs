@@ -111,11 +111,15 @@ impl State {
 
     pub(super) fn replace_schema(&mut self, old: &Index, schema: Schema, draft: &mut Draft) {
         let (epoch, keeps_rules) = (self.sealed, FormerRules::are_needed(&old.schema, &schema));
+        let limits_of = |schema: &Schema| {
+            [Schema::NESTED_OBJECTS_LIMIT, Schema::DOCUMENT_COST_LIMIT].map(|it| schema.settings.get(it).cloned())
+        };
         // What is under way must begin again for these too.
         let has_other_rules = schema.analyzers != old.schema.analyzers
             || schema.write_block() != old.schema.write_block()
             || schema.is_closed() != old.schema.is_closed()
-            || schema.leniency() != old.schema.leniency();
+            || schema.leniency() != old.schema.leniency()
+            || self.roster.cluster_version >= ClusterVersion::V11 && limits_of(&schema) != limits_of(&old.schema);
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
             || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates

@@ -13,6 +13,7 @@ use crate::write::retry_window::Keyed;
 use crate::write::targets::Targets;
 use epochal_coordinator::{DocumentHash, Footprint, Impact, MAX_LISTED_DOCUMENTS, Target};
 use epochal_model::{Account, Action, ApiKey, Epoch, Error, ErrorKind, Field, IndexId, Write};
+use epochal_script::compile;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
@@ -27,6 +28,8 @@ pub(super) const BYTES_TO_RESTAGE: usize = 64 << 10;
 pub(super) const TIME_FOR_A_TURN: Duration = Duration::from_secs(3);
 /// A larger write may leave no room in its document for another.
 const MAX_SMALL_EDIT: usize = 16 << 10;
+/// So may many small ones together.
+const MAX_ADDED_BY_A_BATCH: usize = 16 * MAX_SMALL_EDIT;
 
 impl Request {
     fn bearable_conflicts(&self) -> usize {
@@ -128,10 +131,18 @@ pub(super) fn too_many_conflicts() -> Error {
 pub(super) fn footprint_of(requests: &[Request]) -> Footprint {
     let writes: usize = requests.iter().map(|request| request.writes.len()).sum();
     let (mut documents, mut impact) = (Vec::with_capacity(writes.min(MAX_LISTED_DOCUMENTS + 1)), Impact::Edit);
+    let mut added = BTreeMap::<_, usize>::new();
     for Request { writes, targets, .. } in requests {
         for write in writes.iter().filter(|write| write.action != Action::Reissue) {
             let Some((id, (target, _))) = write.id.as_ref().zip(targets.by_name.get(&write.index)) else { continue };
-            impact = impact.max(impact_of(write, target));
+            if impact < Impact::Any {
+                impact = impact.max(impact_of(write, target));
+            }
+            if impact < Impact::Any && write.action.is_update() {
+                let added = added.entry((target.index, id)).or_default();
+                *added += write.action.bytes();
+                impact = if *added > MAX_ADDED_BY_A_BATCH { Impact::Any } else { impact };
+            }
             if documents.len() <= MAX_LISTED_DOCUMENTS {
                 documents.push(DocumentHash::of(target.index, id));
             }
@@ -147,9 +158,11 @@ pub(super) fn footprint_of(requests: &[Request]) -> Footprint {
 
 fn impact_of(write: &Write, target: &Target) -> Impact {
     let has_routing = target.routing.0.is_some() || write.extras.as_ref().is_some_and(|it| it.routing.is_some());
-    match write.action {
+    let may_enlarge = |script| compile(&String::from_utf8_lossy(script)).is_ok_and(|program| program.may_enlarge());
+    match &write.action {
         Action::Delete => Impact::Removal,
         _ if has_routing || write.action.bytes() > MAX_SMALL_EDIT => Impact::Any,
+        Action::Script(update) if may_enlarge(&update.script) => Impact::Any,
         Action::Script(_) => Impact::Removal,
         _ => Impact::Edit,
     }

@@ -19,6 +19,7 @@ use crate::write::present::{Key, Present};
 use crate::write::targets::{Stretch, Targets, out_of_time, work_to_read};
 use crate::write::trial::Trial;
 use crate::{Shared, no_majority};
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, DocumentHash, Growth, Impact, ReadSet, Target};
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_GROWN_COST};
 use epochal_model::{Account, Action, Document, Error, ErrorKind, Index, IndexId, Provenance, Write, WriteOutcome};
@@ -206,7 +207,8 @@ impl Shared {
         }
         let change = |(discovery, target, _): (Discovery, _, _)| Some((target, discovery.finish()?));
         let changes = Vec::from_iter(indexes.into_values().filter_map(change));
-        targets.growth = (!changes.is_empty()).then(|| Box::new(Growth { changes, read_set }));
+        let rehearsed_at = Since((version >= ClusterVersion::V11).then_some(view.sealed));
+        targets.growth = (!changes.is_empty()).then(|| Box::new(Growth { changes, read_set, rehearsed_at }));
         Ok(())
     }
 }

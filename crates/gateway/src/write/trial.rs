@@ -152,6 +152,8 @@ impl<'a, 'b> Trial<'a, 'b> {
             _ if has_condition(self.write) || self.reads_source || self.cost > SAFE_COST || self.is_open => {
                 Impact::Edit
             }
+            // Two small patches may have too many nested objects between them.
+            Action::Update(_) if !self.discovery.schema().nested.is_empty() => Impact::Edit,
             _ if is_whole(self.write) => Impact::Any,
             Action::Update(_) if found.is_some_and(|found| found.source.is_some()) => Impact::Removal,
             _ => Impact::Edit,
