@@ -63,6 +63,8 @@ pub enum Expect {
     Same(IndexId),
     /// The index that its sender has aimed it at. If the name leads elsewhere, all of its request is refused for now, to be aimed again.
     Aimed(IndexId),
+    /// The same, where its client has named an alias that has left the index since. Its result names the index all the same.
+    PastAlias(IndexId),
 }
 
 /// The rarer parts of a [`Write`].

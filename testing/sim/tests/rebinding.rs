@@ -28,6 +28,9 @@ enum Rebinding {
     ScriptReplaced,
     IndexDeleted,
     IndexRemade,
+    /// Its items give an alias, then another, and then its own name.
+    IndexOfManyNamesDeleted,
+    IndexOfManyNamesDeletedLongAgo,
     AliasMoved,
     /// And the catalog forgets where it was.
     AliasMovedLongAgo,
@@ -57,6 +60,23 @@ impl Case<'_> {
         matches!(self.rebinding, Rebinding::AliasMoved | Rebinding::AliasMovedLongAgo)
     }
 
+    fn has_many_names(&self) -> bool {
+        matches!(self.rebinding, Rebinding::IndexOfManyNamesDeleted | Rebinding::IndexOfManyNamesDeletedLongAgo)
+    }
+
+    fn is_deleted(&self) -> bool {
+        matches!(self.rebinding, Rebinding::IndexDeleted | Rebinding::IndexRemade) || self.has_many_names()
+    }
+
+    fn name_of_item(&self, at: usize) -> String {
+        self.named(match at {
+            ..STEADY => "steady",
+            _ if self.has_many_names() => ["live", "second", "old"][3 * (at - STEADY) / (ITEMS - STEADY)],
+            _ if self.has_alias() => "live",
+            _ => "old",
+        })
+    }
+
     async fn create(&self, part: &str) {
         let (name, schema) = (self.named(part), Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() });
         // The rest of the bulk may have made it.
@@ -78,20 +98,24 @@ impl Case<'_> {
             self.create(part).await;
         }
         self.point_alias_at("old").await;
+        let second = vec![AliasChange::Add(self.named("old"), Alias::new(self.named("second"), None))];
+        self.on_gateway(2, async move |it| it.change_aliases(second, None, PATIENCE).await).await.unwrap();
     }
 
     async fn rebind(&self) {
         let old = self.named("old");
         match self.rebinding {
             Rebinding::ScriptReplaced => {}
-            Rebinding::IndexDeleted | Rebinding::IndexRemade => {
+            _ if self.is_deleted() => {
                 self.on_gateway(2, async move |it| it.delete_index(&old, None, PATIENCE).await).await.unwrap()
             }
-            Rebinding::AliasMoved | Rebinding::AliasMovedLongAgo => self.point_alias_at("new").await,
+            _ => self.point_alias_at("new").await,
         }
         match self.rebinding {
             Rebinding::IndexRemade => self.create("old").await,
-            Rebinding::AliasMovedLongAgo => sleep(Duration::from_secs(20)).await,
+            Rebinding::AliasMovedLongAgo | Rebinding::IndexOfManyNamesDeletedLongAgo => {
+                sleep(Duration::from_secs(20)).await
+            }
             _ => {}
         }
     }
@@ -109,13 +133,7 @@ impl Case<'_> {
             let upsert = Some(r#"{"n":1}"#.into());
             let update =
                 ScriptedUpdate { script, params: "{}".into(), upsert, runs_on_upsert: false, now: WallTime(0) };
-            let name = self.named(if at < STEADY {
-                "steady"
-            } else if self.has_alias() {
-                "live"
-            } else {
-                "old"
-            });
+            let name = self.name_of_item(at);
             Write {
                 expect: Expect::Nothing,
                 action: Action::Script(update.into()),
@@ -153,9 +171,18 @@ impl Case<'_> {
             outcomes[..STEADY].iter().all(|it| it.result.is_ok()) && steady.iter().flatten().count() == STEADY,
             "{name}"
         );
-        let is_gone = matches!(self.rebinding, Rebinding::IndexDeleted | Rebinding::IndexRemade);
+        let is_gone = self.is_deleted();
         let (part, successor) = if is_gone { ("old", &old) } else { ("new", &new) };
-        let in_successor = successor.iter().flatten().count();
+        let mut in_successor = successor.iter().flatten().count();
+        if self.has_many_names() {
+            // Each name makes an index of its own if the deletion has come before all of the items.
+            for part in ["live", "second"] {
+                in_successor += self.stored_in(part).await.iter().flatten().count();
+            }
+            if in_successor == ITEMS - STEADY {
+                return 0;
+            }
+        }
         assert!([0, ITEMS - STEADY].contains(&in_successor), "{name} has {in_successor} items in a later index");
         let (part, home) = if in_successor > 0 { (part, successor) } else { ("old", &old) };
         for (outcome, stored) in outcomes.iter().zip(home).skip(STEADY) {
@@ -169,11 +196,22 @@ impl Case<'_> {
                 }
                 (Ok(_), Some(_)) => {}
                 (Err(ErrorKind::IndexNotFound), None) if is_gone => {}
-                (Err(ErrorKind::Overloaded), None) if self.rebinding == Rebinding::AliasMovedLongAgo => {}
+                (Err(ErrorKind::Overloaded), None)
+                    if matches!(
+                        self.rebinding,
+                        Rebinding::AliasMovedLongAgo | Rebinding::IndexOfManyNamesDeletedLongAgo
+                    ) => {}
                 _ => panic!("{name} was told {outcome:?}"),
             }
         }
         outcomes[STEADY..].iter().filter(|it| it.result.is_ok()).count() - in_successor
+    }
+
+    /// A simulation ends by counting each store's files, of which every index has its own.
+    async fn clean_up(&self) {
+        for name in ["steady", "old", "new", "live", "second"].map(|part| self.named(part)) {
+            let _ = self.on_gateway(2, async move |it| it.delete_index(&name, None, PATIENCE).await).await;
+        }
     }
 
     async fn count_in_old(&self) -> usize {
@@ -196,6 +234,7 @@ fn at_each_step(rebindings: &[Rebinding], run: impl AsyncFn(&Case<'_>, Duration)
                 let case = case(step);
                 case.prepare().await;
                 has_come_between |= run(&case, life * step / STEPS).await;
+                case.clean_up().await;
             }
             assert!(has_come_between, "{rebinding:?}");
             cluster.lift(slow);
@@ -210,7 +249,16 @@ fn is_a_part(items: usize) -> bool {
 #[test]
 fn a_retry_through_another_gateway_goes_on_where_the_first_copy_was_aimed() {
     use Rebinding::*;
-    at_each_step(&[ScriptReplaced, IndexDeleted, IndexRemade, AliasMoved, AliasMovedLongAgo], async |case, moment| {
+    let rebindings = [
+        ScriptReplaced,
+        IndexDeleted,
+        IndexRemade,
+        IndexOfManyNamesDeleted,
+        IndexOfManyNamesDeletedLongAgo,
+        AliasMoved,
+        AliasMovedLongAgo,
+    ];
+    at_each_step(&rebindings, async |case, moment| {
         let first = case.send(0, 0, true, moment).await;
         sleep(Duration::from_secs(1)).await;
         let before = case.count_in_old().await;
@@ -227,7 +275,7 @@ fn a_retry_through_another_gateway_goes_on_where_the_first_copy_was_aimed() {
 #[test]
 fn a_bulk_that_is_under_way_goes_on_where_it_was_aimed() {
     use Rebinding::*;
-    at_each_step(&[IndexDeleted, IndexRemade, AliasMoved], async |case, moment| {
+    at_each_step(&[IndexDeleted, IndexRemade, IndexOfManyNamesDeleted, AliasMoved], async |case, moment| {
         let rebind = async {
             sleep(moment).await;
             case.rebind().await;

@@ -65,7 +65,7 @@ pub(super) fn refuse_idle_exclusions(expression: &str, expands_wildcards: bool) 
             _ if text.contains(char::is_whitespace) => "has a space",
             Part { is_exclusion: false, .. } => "follows no wildcard",
             _ if part.name.starts_with('-') => "has a second [-]",
-            _ if !expands_wildcards => "needs an [expand_wildcards] with open indexes",
+            _ if !expands_wildcards => "is beside an [expand_wildcards] that fits no index",
             _ => continue,
         };
         return Err(Failure::illegal(format!(

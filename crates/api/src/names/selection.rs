@@ -132,7 +132,7 @@ impl Selection {
         }
         patterns(expression).try_for_each(epochal_model::refuse_date_math)?;
         if self.is_to_change && reader.cluster_version() >= ClusterVersion::V11 {
-            refuse_idle_exclusions(expression, self.expands_wildcards)?;
+            refuse_idle_exclusions(expression, self.expands_wildcards || self.expands_to_closed == Some(true))?;
         }
         let (indexes, meter) = (reader.indexes(), meter_of(reader));
         let aliases = reader.aliases().map(|(alias, _)| alias.name.as_str());

@@ -5,6 +5,7 @@ use super::rescore::Rescorer;
 use crate::names::{self, Resolved, Selection};
 use crate::pins;
 use crate::result_window::{MAX_RESULT_WINDOW, check_window};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::lookups::Lookups;
@@ -412,7 +413,12 @@ impl SearchBody {
                     indexes.retain(|index| !(index.name == *left_out && reader.is_newer(index.id, *after)));
                 }
                 if self.changes_matches {
-                    names::check_exclusions_spare(reader, &indexes, &self.selection.parts_that_count(name))?;
+                    let counted = self.selection.parts_that_count(name);
+                    names::check_exclusions_spare(reader, &indexes, &counted)?;
+                    // A pattern that is expanded only to closed indexes spares no open one.
+                    if counted != **name && reader.cluster_version() >= ClusterVersion::V11 {
+                        names::check_exclusions_spare(reader, &indexes, name)?;
+                    }
                 }
                 Ok(indexes)
             }),

@@ -99,6 +99,9 @@ fn no_request_that_deletes_or_changes_passes_over_what_looks_like_an_exclusion()
     }
     let unexpanded = client.send("POST", "/x*,f-mixed,-i3*/_delete_by_query?q=*&expand_wildcards=none", "");
     refused(unexpanded, 400, ILLEGAL, "would spare nothing");
+    let only_closed = client.send("POST", "/x*,f-mixed,-i3*/_delete_by_query?q=*&expand_wildcards=closed", "");
+    refused(only_closed, 400, ILLEGAL, "does not spare");
+    client.send("POST", "/i*,-i3*/_open?expand_wildcards=closed", "").ok();
     assert_eq!(found(&client, "*"), "f-1:bgr i2:bgr i3:bgr i4:bgr");
     assert_eq!(found(&client, "i2,i3,-i3*"), "i2:bgr i3:bgr");
     client.put("/i3/_doc/r", json!({})).ok();

@@ -13,6 +13,10 @@ use epochal_model::{Account, Action, Error, ErrorKind, Write, WriteOutcome};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout_at;
 
+/// Why a last try is refused while others write.
+pub(super) const NEEDS_A_LULL: &str = "with the fields that it has gained, this document would hold up all other writes; shorten it, or \
+                                       send this with a [timeout] of a minute while nobody else writes";
+
 /// Which of a request's tries it is. From the second on, its first write has a grant of its own, and any others are refusals.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Try {

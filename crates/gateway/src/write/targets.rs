@@ -224,7 +224,7 @@ pub(super) fn check_limits(key: &ApiKey, writes: &[Write], catalog: &Catalog) ->
 fn check_aims(writes: &[Write], catalog: &Catalog) -> Result<(), Error> {
     let mut names = BTreeSet::new();
     for Write { index: name, expect, .. } in writes {
-        if let Expect::Aimed(id) = *expect
+        if let Expect::Aimed(id) | Expect::PastAlias(id) = *expect
             && names.insert(name)
             && !catalog.target(name).is_ok_and(|(target, _)| target.index == id)
         {

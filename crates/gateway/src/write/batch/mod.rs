@@ -6,7 +6,7 @@ mod staging;
 
 use crate::admin::{not_sealed, outcome_unknown};
 use crate::write::growth::{TIME_FOR_A_TURN, footprint_of, too_many_conflicts};
-use crate::write::no_room::Try;
+use crate::write::no_room::{NEEDS_A_LULL, Try};
 use crate::write::retries::Stop;
 use crate::write::staging::Lack;
 use crate::write::teams::Shares;
@@ -132,11 +132,7 @@ impl BatchTask {
         let request = self.requests.pop().filter(|request| request.claim.reopen())?;
         request.claim.note_put_off();
         let refusal = ErrorKind::Overloaded.because(match request.which_try {
-            Try::Last => {
-                "with the fields that it has gained, this document would hold up all other writes; shorten it, or \
-                          send this with a [timeout] of a minute while nobody else writes"
-                    .into()
-            }
+            Try::Last => NEEDS_A_LULL.into(),
             Try::First | Try::FirstAgain => {
                 "a reindex with a switch cannot keep up with the bulks to this index".into()
             }

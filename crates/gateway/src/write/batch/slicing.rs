@@ -12,7 +12,7 @@ use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::{ProposalId, RESULTS, Share, Target};
 use epochal_model::cost::Grant;
-use epochal_model::{Action, Epoch, IndexId, LogTime, PartitionId, Partitioning, Slot, Write};
+use epochal_model::{Action, Epoch, Expect, IndexId, LogTime, PartitionId, Partitioning, Slot, Write};
 use epochal_routes::ids;
 use epochal_routes::messages::{Item, Keep, LARGE_SLICE_BYTES, Slice, SliceRequest};
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,7 +125,8 @@ impl Request {
 
     fn item(&self, write: &Write, position: u32) -> Item {
         let found = self.targets.by_name.get(&write.index);
-        let aliased = found.and_then(|(_, aliased)| aliased.clone());
+        let past_alias = matches!(write.expect, Expect::PastAlias(_)).then(|| write.index.clone());
+        let aliased = found.and_then(|(_, aliased)| aliased.clone()).or(past_alias);
         let (index, action) = match self.targets.refusals.get(&position) {
             Some(error) => (RESULTS, Action::Refuse(error.clone())),
             None => (self.targets.by_name[&write.index].0.index, write.action.clone()),

@@ -1,6 +1,6 @@
-//! Keeps all of a bulk's items for one name in the index that the first of them has reached, as if it had had one epoch.
+//! Keeps a bulk's items in the indexes that its earlier ones have reached, by whichever name, as if it had had one epoch.
 //!
-//! That index is known by its own name and the epoch of that item, which are both among the results that a retry is given.
+//! Such an index is known by its own name and the epoch of that item, which are both among the results that a retry is given.
 
 use crate::read::by_name::routing;
 use crate::write::targets::deleted;
@@ -9,9 +9,17 @@ use epochal_model::{Action, Epoch, Error, ErrorKind, Expect, Index, IndexId, Wri
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// By the names that items give.
 #[derive(Default)]
-pub(super) struct Aims<'a>(BTreeMap<&'a str, Reached>);
+pub(super) struct Aims {
+    /// By all the names that have led to them.
+    reached: BTreeMap<String, Reached>,
+    /// The indexes whose aliases have yet to be looked up.
+    new: Vec<(String, Epoch)>,
+    /// When the first was reached that is gone with its aliases, if a retry has come too late to learn those.
+    lost: Option<Epoch>,
+    /// A catalog must cover this epoch to be [aimed](Aims::aim) by.
+    pub latest: Epoch,
+}
 
 struct Reached {
     index: String,
@@ -28,57 +36,85 @@ enum Aim {
     Nowhere(Error),
 }
 
-impl<'a> Aims<'a> {
+impl Aims {
     pub fn has_reached(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.reached.contains_key(name)
     }
 
-    /// A catalog must cover this epoch to be [aimed](Aims::aim) by.
-    pub fn latest(&self) -> Epoch {
-        self.0.values().map(|reached| reached.epoch).max().unwrap_or_default()
-    }
-
-    pub fn take_note<'b>(&mut self, decided: impl Iterator<Item = (&'a Write, &'b WriteOutcome)>) {
-        for (write, WriteOutcome { epoch, result, aliased, .. }) in decided {
+    pub fn take_note<'a>(&mut self, decided: impl Iterator<Item = (&'a Write, &'a WriteOutcome)>) {
+        for (write, &WriteOutcome { epoch, ref result, ref aliased, .. }) in decided {
             // Any other failure may be that of a name without an index.
             let kind = result.as_ref().err().map(|error| error.kind);
-            if matches!(kind, None | Some(ErrorKind::VersionConflict | ErrorKind::DocumentMissing)) {
-                let index = || aliased.as_ref().unwrap_or(&write.index).clone();
-                self.0.entry(&write.index).or_insert_with(|| Reached { index: index(), epoch: *epoch, routing: None });
+            let has_index = matches!(kind, None | Some(ErrorKind::VersionConflict | ErrorKind::DocumentMissing));
+            if has_index && !self.has_reached(&write.index) {
+                let index = aliased.as_ref().unwrap_or(&write.index);
+                self.new.extend((!self.has_reached(index)).then(|| (index.clone(), epoch)));
+                for name in [&write.index, index] {
+                    self.reached.entry(name.clone()).or_insert(Reached { index: index.clone(), epoch, routing: None });
+                }
+                self.latest = self.latest.max(epoch);
             }
         }
     }
 
     /// The writes as they are to be sent. If the catalog is out of date, their request is refused, and a newer one is at hand.
-    pub fn aim(&mut self, writes: impl Iterator<Item = &'a Write>, catalog: &Catalog) -> Vec<Write> {
+    pub fn aim<'a>(&mut self, writes: impl Iterator<Item = &'a Write>, catalog: &Catalog) -> Vec<Write> {
+        for (name, epoch) in std::mem::take(&mut self.new) {
+            self.add_aliases(name, epoch, catalog);
+        }
         let mut aims = BTreeMap::new();
         let aim_one = |write: &'a Write| {
             let name = write.index.as_str();
-            let Some(reached) = self.0.get_mut(name) else { return write.clone() };
-            if write.expect == Expect::Alias && reached.index == name || matches!(write.action, Action::Refuse(_)) {
+            let is_own_name = self.reached.get(name).is_some_and(|reached| reached.index == name);
+            if write.expect == Expect::Alias && is_own_name || matches!(write.action, Action::Refuse(_)) {
                 return write.clone();
             }
-            let refusal = match aims.entry(name).or_insert_with(|| reached.aim(name, catalog)) {
-                Aim::ByName(id) => return Write { expect: Expect::Aimed(*id), ..write.clone() },
-                Aim::Past(index, of_alias) => match past_alias(write, index, of_alias.as_deref()) {
+            let refusal = match aims.entry(name).or_insert_with(|| self.aim_of(name, catalog)) {
+                None => return write.clone(),
+                Some(Aim::ByName(id)) => return Write { expect: Expect::Aimed(*id), ..write.clone() },
+                Some(Aim::Past(index, of_alias)) => match past_alias(write, index, of_alias.as_deref()) {
                     Ok(write) => return write,
                     Err(refusal) => refusal,
                 },
-                Aim::Nowhere(refusal) => refusal.clone(),
+                Some(Aim::Nowhere(refusal)) => refusal.clone(),
             };
             Write { action: Action::Refuse(refusal), ..write.clone() }
         };
         writes.map(aim_one).collect()
     }
 
-    /// The result of a write that went past its alias does not name its index.
-    pub fn name_index(&self, write: &Write, mut outcome: WriteOutcome) -> WriteOutcome {
-        if outcome.aliased.is_none() {
-            let reached =
-                self.0.get(write.index.as_str()).filter(|it| it.index != write.index && it.epoch < outcome.epoch);
-            outcome.aliased = reached.map(|reached| reached.index.clone());
+    /// Those that took an index's writes when it was reached, or as soon after that as the catalog still knows.
+    fn add_aliases(&mut self, index: String, epoch: Epoch, catalog: &Catalog) {
+        let known = epoch.max(catalog.complete_from);
+        let found = catalog.indexes_at(known).find(|it| it.name == index && !catalog.is_newer(it.id, epoch));
+        let Some(id) = found.map(|it| it.id) else {
+            self.lost.get_or_insert(epoch);
+            return;
+        };
+        let mut links = BTreeMap::<&str, usize>::new();
+        for (alias, _) in catalog.aliases_at(known).filter(|&(_, linked)| linked == id) {
+            if links.is_empty() {
+                catalog.aliases_at(known).for_each(|(alias, _)| *links.entry(&alias.name).or_default() += 1);
+            }
+            if alias.takes_writes.unwrap_or(links[alias.name.as_str()] == 1) {
+                let reached = Reached { index: index.clone(), epoch, routing: Some(alias.index_routing.0.clone()) };
+                self.reached.entry(alias.name.clone()).or_insert(reached);
+            }
         }
-        outcome
+    }
+
+    /// `None` if the name is free to lead wherever it does.
+    fn aim_of(&mut self, name: &str, catalog: &Catalog) -> Option<Aim> {
+        if let Some(reached) = self.reached.get_mut(name) {
+            return Some(reached.aim(name, catalog));
+        }
+        let lost = self.lost?;
+        let is_old = |id| !catalog.is_newer(id, lost) || catalog.is_successor(id, lost);
+        let reason = format!(
+            "not applied: [{name}] may have led to an index that was deleted after this bulk began; send this item again"
+        );
+        (!catalog.target(name).is_ok_and(|(target, _)| is_old(target.index)))
+            .then(|| Aim::Nowhere(ErrorKind::Overloaded.because(reason)))
     }
 }
 
@@ -109,7 +145,7 @@ impl Reached {
 
 fn past_alias(write: &Write, index: &Index, of_alias: Option<&str>) -> Result<Write, Error> {
     let given = write.extras.as_ref().and_then(|extras| extras.routing.as_deref());
-    let mut past = Write { index: index.name.clone(), expect: Expect::Aimed(index.id), ..write.clone() };
+    let mut past = Write { index: index.name.clone(), expect: Expect::PastAlias(index.id), ..write.clone() };
     if let Some(routing) = routing(&write.index, index, of_alias, given)? {
         past.extras.get_or_insert_default().routing = Some(routing.into());
     }

@@ -12,7 +12,7 @@
 //! 4. A keyed bulk that is left unfinished has an unknown outcome. If its other items got a 429, their client would send them under
 //!    a new key, while another copy of the bulk might still apply them.
 //! 5. An instalment that brings a field is applied before the next is looked at, so the first document chooses the type.
-//! 6. Only one at a time tries a name that none has reached an index by. All later items for that name are [aimed](aims) at that index.
+//! 6. Only one at a time tries names that lead to no index which the bulk has reached. All other items are [aimed](aims) at theirs.
 //!
 //! `testing/spec/src/instalments.rs` has the model.
 
@@ -76,7 +76,7 @@ struct Run<'a> {
     account: &'a Account,
     bulk: &'a Bulk,
     form: Form,
-    aims: Mutex<Aims<'a>>,
+    aims: Mutex<Aims>,
     /// The latest of each item.
     outcomes: Mutex<Vec<Option<WriteOutcome>>>,
     timeout: Duration,
@@ -285,11 +285,11 @@ impl<'a> Run<'a> {
             }
             ended => ended.err().map(|error| ErrorKind::NoRoom.because(error.reason)),
         };
-        let (outcomes, aims) = (std::mem::take(&mut *self.outcomes.lock()), self.aims.lock());
+        let outcomes = std::mem::take(&mut *self.outcomes.lock());
         let last = outcomes.iter().flatten().map(|outcome| outcome.epoch).max().unwrap_or_default();
         let seed = ids::seed(self.gateway.0.new_id());
         let complete = |((outcome, write), at): ((Option<WriteOutcome>, &Write), u32)| match outcome {
-            Some(outcome) => aims.name_index(write, outcome),
+            Some(outcome) => outcome,
             None => WriteOutcome {
                 id: write.id.clone().unwrap_or_else(|| ids::make_up(seed, at)),
                 epoch: last,

@@ -3,11 +3,12 @@
 use super::cut::{BYTES, Instalment};
 use super::{Form, Run};
 use crate::Gateway;
+use crate::write::no_room::NEEDS_A_LULL;
 use crate::write::retry_window::{Keyed, too_late};
 use epochal_model::{Action, Error, ErrorKind, Expect, Quota, Write, WriteOutcome};
 use epochal_platform::Backoff;
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -67,7 +68,7 @@ impl Times {
     }
 }
 
-impl<'a> Run<'a> {
+impl Run<'_> {
     /// Stops once one has failed, or time is short. `took` is what the first did. An unknown outcome comes before any other error.
     pub(super) async fn send_the_rest(&self, turns: Vec<Turn>, took: Duration, is_keyed: bool) -> Result<(), Error> {
         let mut times = Times { quickest: took, by_place: took };
@@ -75,8 +76,8 @@ impl<'a> Run<'a> {
         let mut max_under_way = if self.bulk.is_large { MAX_UNDER_WAY } else { MAX_COSTLY_UNDER_WAY };
         let (mut unsent, mut under_way) = (VecDeque::from(turns), FuturesUnordered::new());
         let (mut bytes, mut applied, mut failure) = (0, 1, None::<Error>);
-        // The names that have reached no index yet, and that one under way has.
-        let mut tried = BTreeSet::<&str>::new();
+        // Whether one under way has a name that has reached no index yet.
+        let mut is_trying_a_name = false;
         // The last that was sent, until it is known to bring no field.
         let mut awaited: Option<Arc<Notify>> = None;
         loop {
@@ -84,26 +85,26 @@ impl<'a> Run<'a> {
             let place = 1 + under_way.len() as u32;
             let has_time = self.left() > times.needed(place, self.timeout, is_keyed);
             let may_send = awaited.is_none() && has_room && has_time && failure.is_none();
-            let names = unsent.front().filter(|_| may_send).map(|turn| self.new_names(&turn.instalment));
-            if let Some(names) = names.filter(|names| names.is_disjoint(&tried))
+            let has_new_name = unsent.front().filter(|_| may_send).map(|turn| self.has_new_name(&turn.instalment));
+            if let Some(has_new_name) = has_new_name.filter(|&has_one| !(has_one && is_trying_a_name))
                 && let Some(turn) = unsent.pop_front()
             {
                 let (aimed, size, began) = (Arc::new(Notify::new()), turn.instalment.bytes, Instant::now());
                 awaited = turn.is_new().then(|| aimed.clone());
                 bytes += size;
-                tried.extend(&names);
+                is_trying_a_name |= has_new_name;
                 under_way.push(async move {
                     let rest = self.take_turn(turn, &aimed).await;
-                    (rest, aimed, names, size, place, began.elapsed())
+                    (rest, aimed, has_new_name, size, place, began.elapsed())
                 });
                 continue;
             }
             let aimed = awaited.clone();
             tokio::select! {
                 biased;
-                Some((rest, aimed, names, size, place, time)) = under_way.next() => {
+                Some((rest, aimed, had_new_name, size, place, time)) = under_way.next() => {
                     awaited.take_if(|last| Arc::ptr_eq(last, &aimed));
-                    tried.retain(|name| !names.contains(name));
+                    is_trying_a_name &= !had_new_name;
                     (bytes, applied) = (bytes - size, applied + 1);
                     times.observe(time, place);
                     match rest {
@@ -126,14 +127,9 @@ impl<'a> Run<'a> {
         failure.or_else(|| (!unsent.is_empty()).then(no_time)).map_or(Ok(()), Err)
     }
 
-    fn new_names(&self, instalment: &Instalment) -> BTreeSet<&'a str> {
-        let (aims, writes) = (self.aims.lock(), &self.bulk.writes);
-        instalment
-            .positions
-            .iter()
-            .map(|&at| writes[at].index.as_str())
-            .filter(|name| !aims.has_reached(name))
-            .collect()
+    fn has_new_name(&self, instalment: &Instalment) -> bool {
+        let aims = self.aims.lock();
+        instalment.positions.iter().any(|&at| !aims.has_reached(&self.bulk.writes[at].index))
     }
 
     /// Has an instalment decided, and gives those that follow it.
@@ -177,8 +173,10 @@ impl<'a> Run<'a> {
                 {
                     sleep(backoff.pause()).await
                 }
-                // That may never pass, as for a document that needs a lull, and would then stop every retry here.
-                ErrorKind::Overloaded if turn.keyed.is_some() => return self.refuse(turn, error).await,
+                // A lull may never come, and every retry would stop here. Only the one item is still undecided.
+                ErrorKind::Overloaded if turn.keyed.is_some() && error.reason.starts_with(NEEDS_A_LULL) => {
+                    return self.refuse(turn, error).await;
+                }
                 ErrorKind::Overloaded | ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => return Err(error),
                 ErrorKind::KeyReused | ErrorKind::AlreadyApplied => return Err(error),
                 ErrorKind::Forbidden => return self.refuse(turn, error).await,
@@ -204,9 +202,14 @@ impl<'a> Run<'a> {
         tried: usize,
         refusal: Option<Error>,
     ) -> Result<Vec<Write>, Error> {
-        let latest = self.aims.lock().latest();
-        let view = self.view_of(latest).await?;
-        // Another instalment may have reached an index meanwhile, but by none of this one's names.
+        let view = loop {
+            let latest = self.aims.lock().latest;
+            let view = self.view_of(latest).await?;
+            // Another instalment may have reached an index meanwhile.
+            if self.aims.lock().latest == latest {
+                break view;
+            }
+        };
         let writes = instalment.positions.iter().map(|&at| &self.bulk.writes[at]);
         let mut writes = self.aims.lock().aim(writes, &view.catalog);
         let no_room = ErrorKind::NoRoom.because("not applied: too large for one epoch; send smaller bulks");
