@@ -11,3 +11,5 @@
 **The test.** `javas_dates_are_refused_or_unreadable.py`, and `only_a_new_field_takes_years_with_signs_and_offsets_with_seconds`, whose values are OpenSearch 3.9's.
 
 **What it cost.** An older field needs a reindex. A few formats take a plus that OpenSearch refuses. `yyyy` prints a year before 1 with a minus, where OpenSearch prints its year BC without an era.
+
+**What is left.** Such a date still gets a 400 as the first value of a field that a dynamic template maps: `rare_date_cannot_be_a_dynamic_fields_first_value.py`.
