@@ -75,7 +75,6 @@ impl<S: StateMachine> Applier<S> {
             && let Some(entry) = image.entry(self.applied.index + 1)
         {
             let position = Position { term: entry.term, index: self.applied.index + 1 };
-            emit(Event::Committed { term: position.term, index: position.index });
             if let Some(bytes) = &entry.command {
                 let command = epochal_compat::decode(bytes).map_err(|error| {
                     io::Error::other(format!("entry {} is not a command of this version: {error}", position.index))

@@ -424,6 +424,9 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     /// Applies up to the commit index. The library would hand over only entries that our own disk has as well.
     fn apply(&mut self) -> io::Result<()> {
         let log = &mut self.node.raft.raft_log;
+        for index in self.applier.applied().index.max(log.store.image.snapshot().last.index) + 1..=log.committed {
+            log.store.image.entry(index).inspect(|it| emit(epochal_events::Event::Committed { term: it.term, index }));
+        }
         self.applier.catch_up(&log.store.image, log.committed)?;
         let applied = self.applier.applied();
         log.applied = applied.index;
