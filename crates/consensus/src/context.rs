@@ -168,9 +168,14 @@ impl Context {
     pub fn publish_seating(&self, seating: Seating) {
         if self.seating.send_replace(seating) != seating {
             warn!(?seating, "the coordinator's voting seats have changed");
-            let excluded = seating.excluded().filter(|&seat| self.is_other(seat));
-            self.rpc.set_partner(excluded.map(|seat| self.config.peers[self.third(seat)].clone()));
         }
+        self.name_partner(seating);
+    }
+
+    /// Tells the only other member that votes which cluster it is of, in case its disk is empty.
+    pub fn name_partner(&self, seating: Seating) {
+        let excluded = seating.excluded().filter(|&seat| self.is_other(seat));
+        self.rpc.set_partner(excluded.map(|seat| self.config.peers[self.third(seat)].clone()));
     }
 
     pub fn publish(&self, standing: Standing) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochal_compat::Since;
+use futures::future::join;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -71,8 +72,11 @@ impl<S: StateMachine> Inbox<S> {
             }
         });
         rpc.serve_with(context, async |context, Knock { from }| {
-            let call = context.rpc.call(context.config.peers.get(from)?, &Survey::BRIEF);
-            Some(matches!(timeout(KNOCK_TIMEOUT, call).await, Ok(Ok(Some(report))) if report.takes_part.0))
+            let (rpc, seat) = (&context.rpc, context.rpc.resolve(context.config.peers.get(from)?));
+            // The standing connection may lead to the very process that asks, while the address has passed to its successor.
+            let standing = timeout(KNOCK_TIMEOUT, rpc.call(&context.config.peers[from], &Survey::BRIEF));
+            let answers = join(standing, timeout(KNOCK_TIMEOUT, rpc.call_once(&seat, &Survey::BRIEF))).await;
+            Some(<[_; 2]>::from(answers).iter().any(|it| matches!(it, Ok(Ok(Some(report))) if report.takes_part.0)))
         });
         // An empty disk learns its cluster from the log. Tickets and the fence's address keep other clusters out of that.
         rpc.serve_before_joining::<Envelope>();

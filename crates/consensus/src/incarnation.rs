@@ -88,6 +88,8 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     // Our own disk may lack the registration by which the place was taken back, and whatever else was committed without us.
     check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
+    // We may be unable to take part before that one has answered.
+    context.name_partner(own.seating().0);
     if matches!(trust, Trust::Unproven)
         && own.last().index > 0
         && context.absent().is_none()

@@ -1,5 +1,6 @@
 //! Members of the coordinator that change their addresses. With the right seeds, they must always meet again.
 
+mod leftovers;
 mod stopping;
 mod vetting;
 

@@ -25,9 +25,12 @@ impl Client {
     }
 
     /// After another process has registered at this one's address, waits until that leads here again.
+    ///
+    /// Meanwhile it keeps hanging up, or callers would stay with this process, and never find the one that counts.
     pub async fn until_called_again(&self, member: &Member) {
         self.process.lock().is_registered = false;
         loop {
+            self.rpc.hang_up();
             sleep(PAUSE_FOR_SUCCESSOR).await;
             let may_ask = self.roster().has(member).is_some();
             if may_ask && self.why_not_at_address(member, true).await.is_none() {

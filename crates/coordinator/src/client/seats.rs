@@ -12,7 +12,7 @@ use crate::messages::ReadLaidOut;
 use crate::tuning::client::{CALM_RETRY, PROBE_TIMEOUT};
 use crate::twins::is_of_a_twin;
 use epochal_compat::ClusterVersion;
-use epochal_platform::rpc::Peer;
+use epochal_platform::rpc::{Error, Peer};
 use futures::future::join_all;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::timeout;
@@ -106,7 +106,13 @@ impl Client {
     /// Points a member's alias at the first of the places that answers, if they are still the ones to choose from.
     async fn choose(&self, seat: usize, places: [Peer; 2]) {
         for place in &places {
-            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
+            let is_there = match timeout(PROBE_TIMEOUT, self.rpc.call(place, &ReadLaidOut(u64::MAX))).await {
+                Ok(Ok(_)) => true,
+                // It has an empty disk. Beside a vacant seat, it learns its cluster only from a member that calls it there.
+                Ok(Err(Error::Refused(_))) => *place == places[0] && self.has_current_roster(),
+                _ => false,
+            };
+            if is_there {
                 if self.may_be_of_a_twin(seat, place).await {
                     continue;
                 }

@@ -136,6 +136,8 @@ impl Coordinator {
             this.rpc.call_once(&Peer::node(&name, &address), &Identify).await.ok()
         });
         rpc.serve_with(&this, Self::check_stamp);
+        // Beside a vacant seat, an empty disk learns its cluster from the very member that waits for this answer.
+        rpc.serve_before_joining::<CheckStamp>();
         rpc.serve_with(&this, Self::check_history);
         rpc.serve_with(&this, Self::check_in);
         rpc.serve_with(&this, Self::share_headroom);

@@ -181,6 +181,7 @@ struct Shared {
     /// The methods that any cluster may call, for as long as this process knows of none.
     open_methods: RwLock<BTreeSet<u16>>,
     calls_served: AtomicU64,
+    accepted: parking_lot::Mutex<server::Handling>,
     aliases: RwLock<BTreeMap<Peer, Peer>>,
     links: Links,
     bulk_links: Links,
@@ -224,6 +225,7 @@ impl Rpc {
             handlers: Default::default(),
             open_methods: Default::default(),
             calls_served: Default::default(),
+            accepted: Default::default(),
             aliases: Default::default(),
             links: Default::default(),
             bulk_links: Default::default(),

@@ -115,9 +115,9 @@ impl Drop for Unanswered {
     }
 }
 
-/// The tasks of a connection's calls, among them some that have ended.
+/// The tasks of a connection's calls, or of a listener's connections, among them some that have ended.
 #[derive(Default)]
-struct Handling(Vec<(u64, AbortHandle)>);
+pub struct Handling(Vec<(u64, AbortHandle)>);
 
 impl Handling {
     fn add(&mut self, call: u64, task: AbortHandle) {
@@ -135,6 +135,15 @@ impl Handling {
     }
 }
 
+impl Rpc {
+    /// Ends every connection that others have made to this process. Each caller then looks the address up again, which it never does
+    /// while it is answered.
+    pub fn hang_up(&self) {
+        let Handling(connections) = std::mem::take(&mut *self.0.accepted.lock());
+        connections.iter().for_each(|(_, task)| task.abort());
+    }
+}
+
 /// The listener's task.
 pub fn accept(rpc: Rpc, mut listener: Box<dyn Listener>) -> impl Future<Output = ()> {
     let rpc = UnserveOnDrop(rpc);
@@ -142,7 +151,10 @@ pub fn accept(rpc: Rpc, mut listener: Box<dyn Listener>) -> impl Future<Output =
         let UnserveOnDrop(rpc) = &rpc;
         loop {
             match listener.accept().await {
-                Ok((stream, peer)) => rpc.0.host.spawn(serve(rpc.clone(), stream, peer)).detach(),
+                Ok((stream, peer)) => {
+                    let task = rpc.0.host.process.spawn(Box::pin(serve(rpc.clone(), stream, peer)));
+                    rpc.0.accepted.lock().add(0, task);
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
