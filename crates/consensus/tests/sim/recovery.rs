@@ -113,6 +113,8 @@ fn trap_1_starting_with_only_two_takes_an_override_and_a_disk() {
             let waits = || cluster.standing(0) == Some(Standing::Recovering);
             cluster.holds(5 * SECOND, "it waits for the third", waits).await;
             cluster.start_without(0, 2).await;
+            // The frozen one may still pass for the leader, and would never answer a proposal.
+            cluster.until("one of the two leads", || cluster.leads(0) || cluster.leads(1)).await;
             cluster.commit(3).await;
 
             cluster.machines[0].wipe();
