@@ -1,4 +1,4 @@
-# Java's client got a 500 for a write by a query after a minute
+# Java's client got a 500 for a write by a query after a minute (open)
 
 **Who found it.** An independent test of clients and connectors.
 
@@ -6,10 +6,7 @@
 
 **The cause.** The client adds `timeout=1m` unasked. In OpenSearch that is a batch's wait for its shards, and here it was how long the client waits.
 
-**The fix.** Exactly `1m` counts as not given in `_update_by_query`, `_delete_by_query` and `_reindex`, as one shard does in a new index.
+**What we tried, and took out.** Exactly `1m` counted as not given in a write by a query. That cured the script. But a client that means a minute would then wait for ten, and the contract says that a gateway answers within the `timeout`.
+To give every `timeout` OpenSearch's meaning breaks the same promise, on which keyed retries rest.
 
-**The test.** `javas_update_by_query_fails_after_a_minute.py`, and a test in `crates/api/src/request.rs`.
-
-**What it cost.** Whoever means a minute must write `60s`. Such a job still gets a 500 after the default of ten minutes.
-
-**What was not done.** To give every `timeout` OpenSearch's meaning would break the promise that a gateway answers within it, on which keyed retries rest.
+**The test.** `javas_update_by_query_fails_after_a_minute.py` is expected to fail.

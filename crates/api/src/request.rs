@@ -7,7 +7,7 @@ use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
-use epochal_dsl::params::{Params, parse_duration};
+use epochal_dsl::params::Params;
 use epochal_gateway::{Bookmark, Gateway, Limits, PinUse, Read, ReadOptions, Reader, Terms};
 use epochal_model::{Account, AnalysisRules, Application, Epoch, Error, ErrorKind, IdempotencyKey, WallTime};
 use epochal_platform::in_proportion_to;
@@ -322,17 +322,6 @@ impl Deadline {
         self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
     }
 
-    /// Takes the `timeout` of a URL. A write by a query that gives exactly `1m` has none: that is OpenSearch's default wait
-    /// for a batch's shards, which Java's client sends on behalf of people who never chose it.
-    pub fn take_from(&self, path: &str, params: &mut Params) -> Result<()> {
-        let Some(given) = params.take("timeout") else { return Ok(()) };
-        let endpoint = path.trim_end_matches('/').rsplit('/').next();
-        if given != "1m" || !matches!(endpoint, Some("_update_by_query" | "_delete_by_query" | "_reindex")) {
-            self.set(parse_duration("timeout", &given)?);
-        }
-        Ok(())
-    }
-
     /// Lengthens the default timeout of a write that has at least so many bytes.
     pub fn allow_for(&self, bytes: usize) {
         self.bytes.fetch_max(bytes, Relaxed);
@@ -393,15 +382,14 @@ fn a_large_write_has_more_time_unless_it_names_its_own_and_keeps_some_back() {
 }
 
 #[test]
-fn only_a_default_timeout_leaves_out_an_upload_and_javas_minute_is_a_default() {
-    let left = |path, query| {
+fn only_a_default_timeout_leaves_out_an_upload() {
+    let left = |given: Option<u64>| {
         let deadline = Deadline { arrived: Instant::now() + MAX_TIMEOUT, ..Deadline::at(WallTime(0)) };
-        deadline.take_from(path, &mut Params::parse(query).unwrap()).unwrap();
+        given.into_iter().for_each(|seconds| deadline.set(Duration::from_secs(seconds)));
         deadline.excuse(Duration::from_secs(20));
         deadline.left().as_millis()
     };
-    assert_eq!([left("/_bulk", ""), left("/_bulk", "timeout=1m")], [24_990, 59_990]);
-    assert_eq!([left("/_reindex", "timeout=1m"), left("/_reindex", "timeout=60s")], [24_990, 59_990]);
+    assert_eq!([left(None), left(Some(60))], [24_990, 59_990]);
 }
 
 #[test]

@@ -369,7 +369,7 @@ impl Server {
         let upload = Upload::new(body, work == Some(Work::Write));
         // The timeout covers the look-up of a key, but a stranger is told of no fault in its URL.
         let params = Params::parse(head.uri.query().unwrap_or_default()).and_then(|mut params| {
-            deadline.take_from(head.uri.path(), &mut params)?;
+            params.duration("timeout")?.into_iter().for_each(|timeout| deadline.set(timeout));
             Ok(params)
         });
         let (Caller { key, owner, application, right }, added) =
