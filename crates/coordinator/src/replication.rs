@@ -20,7 +20,7 @@ pub struct Replication {
     pub following: Option<Following>,
     /// The last epoch that may have clients' writes, if a follower has taken its place.
     pub fenced: Option<Epoch>,
-    /// That follower's number, unless the fence is older than this field, or its claim could not be read.
+    /// The name in that follower's claim, unless the fence is older than this field, or its claim could not be read.
     pub successor: Since<11, Option<u64>>,
     /// Where a new index's seqs begin. It is above that of any write which a forced promotion has lost.
     pub least_seq: Since<11, Seq>,

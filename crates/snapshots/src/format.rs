@@ -302,6 +302,16 @@ pub struct Successor {
     /// Set if the promotion is planned. The source then stops only if it can save its last writes to this stream.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
+    /// Drawn at random after the order, since a copy of the follower's disks has its number too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<u64>,
+}
+
+impl Successor {
+    /// What the fence is to name.
+    pub fn name(&self) -> u64 {
+        self.token.unwrap_or(self.cluster)
+    }
 }
 
 impl Segment {

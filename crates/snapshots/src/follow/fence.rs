@@ -27,7 +27,7 @@ impl Claim {
             gateway.known_cluster_version() >= ClusterVersion::V10 && gateway.known_replication().fenced.is_none();
         let Some(cluster) = gateway.cluster().filter(|_| may_be) else { return Ok(None) };
         match store.peek(&successor_path(cluster)).await {
-            Ok(found) => Ok(found.map(|Successor { cluster, stream }| Claim { successor: Some(cluster), stream })),
+            Ok(found) => Ok(found.map(|it: Successor| Claim { successor: Some(it.name()), stream: it.stream })),
             // Its follower may be taking writes.
             Err(failure) if is_damage(&failure) => Ok(Some(Claim { successor: None, stream: None })),
             Err(failure) => Err(failure),

@@ -94,6 +94,9 @@ pub struct Progress {
     has_claimed: bool,
     #[serde(default)]
     has_forced: bool,
+    /// See [`Successor::token`].
+    #[serde(default)]
+    token: Option<u64>,
     /// A log time of the source that is no earlier than the snapshot, and what [`deletes`] has made of that.
     #[serde(default)]
     loaded_by: Option<LogTime>,
@@ -177,6 +180,7 @@ impl Job for Follow {
             has_rival: false,
             has_claimed,
             has_forced: false,
+            token: None,
             loaded_by: None,
             deletes_left: None,
             hindrance: None,

@@ -45,6 +45,11 @@ impl Opened {
     }
 
     async fn claim_once_caught_up(&mut self, step: &mut Step, progress: &mut Progress) -> Result<Flow> {
+        if progress.token.is_none() && step.gateway().known_cluster_version() >= ClusterVersion::V11 {
+            // It is kept before the source can hear of it.
+            progress.token = Some(step.gateway().host().random());
+            return Ok(Break(None));
+        }
         loop {
             if self.tail.segments().len() > SEGMENTS_LEFT {
                 return Ok(Continue(()));
@@ -61,10 +66,10 @@ impl Opened {
             return Ok(Continue(()));
         }
         let (path, cluster) = (successor_path(progress.source), own_number(step)?);
-        let claim = Successor { cluster, stream: Some(progress.beacon.stream.clone()) };
+        let claim = Successor { cluster, stream: Some(progress.beacon.stream.clone()), token: progress.token };
         if !self.store.create_root(&path, &claim).await? {
             let first: Successor = self.store.required(&path).await?;
-            if first.cluster != cluster {
+            if !is_own(step, progress, first.name()) {
                 return self.withdraw(step, progress).await;
             } else if first.stream != claim.stream {
                 self.store.replace_root(&path, &claim).await?;
@@ -76,7 +81,7 @@ impl Opened {
 
     /// Tells the source to stop, whatever state its backup is in, and whoever has claimed its place before.
     pub(super) async fn claim_by_force(&self, step: &Step, progress: &mut Progress) -> Result<()> {
-        let claim = Successor { cluster: own_number(step)?, stream: None };
+        let claim = Successor { cluster: own_number(step)?, stream: None, token: progress.token };
         self.store.replace_root(&successor_path(progress.source), &claim).await?;
         (progress.has_claimed, progress.has_forced) = (true, true);
         Ok(())
@@ -91,7 +96,7 @@ impl Opened {
             self.store.delete(&successor_path(progress.source)).await?;
         }
         ask_for(step, ReplicationEffect::Withdraw);
-        (progress.has_claimed, self.goal) = (false, None);
+        (progress.has_claimed, progress.token, self.goal) = (false, None, None);
         Ok(Break(None))
     }
 
@@ -99,7 +104,7 @@ impl Opened {
     pub(super) async fn is_for_a_rival(&self, step: &Step, progress: &Progress, last: &ForFollowers) -> Result<bool> {
         Ok(match last.successor {
             _ if !last.is_last => false,
-            Some(successor) => successor != own_number(step)?,
+            Some(successor) => !is_own(step, progress, successor),
             None if progress.has_last => progress.has_rival,
             // A fence that names nobody is another's if it has come before this one's claim.
             None => !progress.has_claimed && !self.has_own_claim(step, progress).await?,
@@ -109,9 +114,14 @@ impl Opened {
     async fn has_own_claim(&self, step: &Step, progress: &Progress) -> Result<bool> {
         match self.store.root::<Successor>(&successor_path(progress.source)).await {
             Err(failure) if is_damage(&failure) => Ok(false),
-            claim => Ok(claim?.map(|it| it.cluster) == Some(own_number(step)?)),
+            claim => Ok(claim?.is_some_and(|it| is_own(step, progress, it.name()))),
         }
     }
+}
+
+/// Whether a [name](Successor::name) is this follower's. It has had no token before cluster version 11, or if it was forced at once.
+fn is_own(step: &Step, progress: &Progress, name: u64) -> bool {
+    [progress.token, step.gateway().cluster()].contains(&Some(name))
 }
 
 fn own_number(step: &Step) -> Result<u64> {

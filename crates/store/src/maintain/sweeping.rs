@@ -205,7 +205,7 @@ impl<'a> Sweeping<'a> {
         let written = sum(whole, Candidate::live_bytes);
         let is_whole = match self.can_be_swept(places.clone()) {
             true => written <= self.sizes.whole_bytes && runs.iter().all(|run| run.is_own),
-            false => (written <= 2.0 * self.sizes.whole_bytes || runs.len() == 1).then_some(true)?,
+            false => (self.is_small_if_vast(written) || runs.len() == 1).then_some(true)?,
         };
         if is_whole {
             let fits = whole.iter().all(|it| !it.claimed) && most_written(whole, &self.everything) <= self.room;
@@ -219,6 +219,11 @@ impl<'a> Sweeping<'a> {
             if is_long { kept <= self.sizes.whole_bytes } else { own.len() == 1 || kept <= self.max_kept_bytes() };
         let fits = most_written(&own, &self.everything).max(self.step_bytes(lists)) <= self.room;
         (is_small && fits).then_some(Choice::Sweep(places))
+    }
+
+    /// Whether runs that cannot be swept together may be merged whole, given what that writes.
+    fn is_small_if_vast(&self, written: f64) -> bool {
+        written <= 2.0 * self.sizes.whole_bytes
     }
 
     fn max_kept_bytes(&self) -> f64 {
@@ -283,7 +288,13 @@ impl<'a> Sweeping<'a> {
     fn against_debts(&self) -> Option<Choice> {
         // The oldest run's debts have nothing left to cancel.
         let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
-        (debts(&self.lists) > MAX_DEBT * self.bytes).then_some(())?;
+        // Nor can any merge pay those of a run that lies too far from the one before, as after the leap of a forced promotion.
+        let can_be_joined = |place: &usize| {
+            let pair = place - 1..place + 1;
+            self.can_be_swept(pair.clone()) || self.is_small_if_vast(sum(&self.everything[pair], Candidate::live_bytes))
+        };
+        let payable: f64 = (1..self.lists.len()).filter(can_be_joined).map(|place| self.lists[place].debt_bytes).sum();
+        (payable > MAX_DEBT * self.bytes).then_some(())?;
         let step = self.steps().next().map(|(places, _)| Choice::Sweep(places));
         step.or_else(|| Some(self.best_runs(|it| (it.len() > 1).then(|| debts(it) + it.len() as f64))?.1))
     }
@@ -312,4 +323,18 @@ impl<'a> Sweeping<'a> {
 /// The most that one step of a sweep is expected to write.
 pub fn step_bytes(sources: &[Candidate], table: &[Candidate], sizes: Sizes) -> f64 {
     most_written(sources, table).min(sizes.slab_bytes * super::policy::overrun(sources))
+}
+
+#[test]
+fn debts_that_cannot_meet_their_counts_have_no_run_rewritten() {
+    let run = |bytes: f64, debt_bytes, first: Seq| RunCandidate {
+        lists: Candidate { rows: 1, bytes, debt_bytes, ..Candidate::default() },
+        seqs: first..first + 1000,
+        ..RunCandidate::default()
+    };
+    let choice = |leap: Seq| {
+        let table = [run(1e9, 0.0, 0), run(1e9, 6e8, leap), run(1e6, 0.0, leap + 1000)];
+        Sweeping::new(&Policy::SEARCHED, &table, Sizes::new(2e9, 2e9, |limit| limit), f64::INFINITY).choose()
+    };
+    assert_eq!([choice(1000), choice(1 << 36)], [Some(Choice::Sweep(0..3)), None]);
 }
