@@ -163,18 +163,12 @@ impl Job for Continuous {
             progress.begin_stream(step, step.effect()?)?;
             return Ok(None);
         };
-        let mut home = progress.home.clone();
-        match home.update(step.gateway(), &repository.home) {
-            Finding::MayBeACopy => {
-                let epoch = step.gateway().present(step.time_left()).await?.epoch;
-                progress.home = home;
-                progress.leave_to_twin(step, &repository.name, "finds its members at new addresses", epoch)?;
-                return Ok(None);
-            }
+        match progress.home.update(step.gateway(), &repository.home) {
+            Finding::MayBeACopy => progress.home.warn(&repository.name),
             Finding::IsVouchedFor => (progress.awaited, progress.next_snapshot) = (None, 0),
             Finding::Nothing => {}
         }
-        progress.home = home;
+        let is_in_doubt = progress.home.is_in_doubt();
         let store = match self.store.take() {
             Some(store) => store,
             None => repository.open(&self.snapshots.settings, step.gateway()).await?,
@@ -182,12 +176,15 @@ impl Job for Continuous {
         let Progress { epoch, time, last, .. } = *progress;
         let end = End { epoch, time, definitions: progress.definitions.clone(), last };
         let snapshots = Some([progress.base.clone(), progress.awaited.clone()]);
-        let occasion =
-            Occasion { is_for_a_beacon: progress.beacon_after == Some(epoch), renews: self.renewed_for != snapshots };
+        let occasion = Occasion {
+            is_for_a_beacon: progress.beacon_after == Some(epoch),
+            renews: self.renewed_for != snapshots,
+            is_in_doubt,
+        };
         let save = segments::save(step, (&store, &stream), end, self.reader, occasion);
         let (claim, saved) = join(timeout(TIME_FOR_A_LOOK, Claim::find(step.gateway(), &store)), save).await;
         let claim = claim.unwrap_or_else(|_| Err(fault(&store.name, "gives no answer in time")));
-        let stream_saved = matches!(saved, Ok(Outcome::EndsAt(_))).then_some(&*stream);
+        let stream_saved = (matches!(saved, Ok(Outcome::EndsAt(_))) && !is_in_doubt).then_some(&*stream);
         let fence = progress.note_look(claim).filter(|claim| claim.holds(stream_saved));
         if let Some(claim) = &fence {
             fence::announce(&store.name);
@@ -208,12 +205,9 @@ impl Job for Continuous {
             }
             Outcome::Broken(reason, epoch) => progress.break_stream(step, &store.name, &reason, epoch)?,
             Outcome::Shared(epoch) => {
-                progress.leave_to_twin(
-                    step,
-                    &store.name,
-                    "finds in its log the changes of a copy of this cluster",
-                    epoch,
-                )?;
+                progress.break_stream(step, &store.name, segments::SHARED, epoch)?;
+                progress.home.doubt();
+                progress.home.warn(&store.name);
             }
         }
         progress.error = None;
@@ -296,19 +290,6 @@ impl Progress {
         alarm::raise(format_args!("the continuous backup [{repository}] {reason}"));
         self.begin_stream(step, epoch)?;
         self.snapshot_error = Some(format!("it {reason}, and needs a new snapshot"));
-        Ok(())
-    }
-
-    /// Leaves its stream and its followers to a cluster that may be its original.
-    fn leave_to_twin(&mut self, step: &Step, repository: &str, reason: &str, epoch: Epoch) -> Result<()> {
-        self.break_stream(step, repository, reason, epoch)?;
-        self.home.doubt();
-        if self.home.is_in_doubt() {
-            tracing::warn!(
-                "this cluster may be a copy, so no follower of [{repository}] takes its writes. If it is the original, register \
-                 that repository again"
-            );
-        }
         Ok(())
     }
 

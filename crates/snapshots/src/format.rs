@@ -246,6 +246,9 @@ pub struct Segment {
     /// From cluster version 10 on. Its changes then have their `_seq_no`s.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub for_followers: Option<ForFollowers>,
+    /// Whether its cluster [may be a copy](crate::follow::home). It then has nothing for followers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
 }
 
 /// What a follower needs of a segment, beyond what a restore does.

@@ -26,6 +26,7 @@ const BETWEEN_EMPTY_SEGMENTS: Time = 5000;
 pub const PAGE_BYTES: usize = 8 << 20;
 /// So many are rendered, packed and uploaded at once.
 const PAGES_AT_ONCE: usize = 8;
+pub const SHARED: &str = "finds in its log the changes of a copy of this cluster";
 const LOST_END: &str = "finds that its store has lost or damaged the end of its log";
 
 /// Where a stream ends.
@@ -134,6 +135,8 @@ pub struct Occasion {
     /// The definitions that it shares with earlier segments are written again. So damage to those lasts only until the next
     /// snapshot, like any other to the log.
     pub renews: bool,
+    /// See [`Segment::is_in_doubt`].
+    pub is_in_doubt: bool,
 }
 
 /// Saves all changes up to a fresh epoch. `reader` is for its [`Reading`].
@@ -160,7 +163,8 @@ pub async fn save(
     };
     let monotonic = || step.gateway().host().now().as_millis() as Time;
     let began = monotonic();
-    let survey = Survey::take(step, after).await?;
+    let mut survey = Survey::take(step, after).await?;
+    survey.standing.take_if(|_| occasion.is_in_doubt);
     let (asked, present) = (monotonic(), step.gateway().present(step.time_left()).await?);
     let (epoch, now, answered) = (survey.epoch, present.time.0, monotonic());
     let reading = Reading { time: now, reader, monotonic: answered, took: answered - asked };
@@ -282,6 +286,7 @@ pub async fn save(
         log_time: Some(present.log_time),
         step: set_by,
         for_followers,
+        is_in_doubt: occasion.is_in_doubt,
     };
     if !store.has_all(with_previous(&segment, end.last.after)).await? {
         return Err(fault(&store.name, "has lost files that were just written"));
@@ -292,6 +297,10 @@ pub async fn save(
     // An earlier try may have written it, with another end.
     let (found, survey) = (store.sound_segment(stream, after).await?, Survey::take(step, after).await?);
     let Some(found) = found else { return Ok(Outcome::Broken(LOST_END.into(), survey.epoch)) };
+    if found.is_in_doubt && !occasion.is_in_doubt {
+        // No follower gets past that one, whatever it holds.
+        return Ok(Outcome::Broken(SHARED.into(), survey.epoch));
+    }
     Ok(match survey.is_lost || is_own(step, &survey, &found).await? {
         true => Outcome::EndsAt(end.of_another_run(&found)),
         false => Outcome::Shared(survey.epoch),

@@ -3,7 +3,7 @@
 
 Promised (docs/disaster-recovery.md): "Each answer is exactly what the source had at one of the source's epochs".
 
-A cluster that has merely moved looks like a copy. So the script then has the copy stand for one: once its repository is registered again, it is followed.
+A cluster that has merely moved looks like a copy. So the original then moves: once its repository is registered again, it is followed.
 """
 from follow_common import *
 
@@ -24,11 +24,15 @@ def body():
     if (found := follower.ids("shop", "?min_epoch=0")) != ["old", "sold"]:
         return f"beside its source and the copy, the follower has {found}"
 
-    source.kill(*source.nodes())
+    copy.remove()
+    moved = copy_of(source)
+    assert moved.command("up").returncode == 0
+    moved.saves(epoch := moved.write("shop", "sold-after-the-move", {}))
     assert until(lambda: "register the repository" in (follower.replication()["reason"] or ""), 60), follower.replication()
-    copy.register(continuous=True)
-    is_followed = until(lambda: follower.ids("shop", "?min_epoch=0") == ["made-up-for-a-test", "old"], 90)
-    return not is_followed and f"a cluster that has moved is not followed: {follower.replication()}"
+    moved.register(continuous=True)
+    follower.reaches(epoch)
+    found = follower.ids("shop", "?min_epoch=0")
+    return found != ["old", "sold", "sold-after-the-move"] and f"after its source has moved, the follower has {found}"
 
 
 judge(body)

@@ -1,12 +1,15 @@
 //! Keeps the followers of a cluster from one of its *copies*, which has the same number, repositories and jobs.
 //!
 //! Nothing on a disk tells the two apart, but a copy has seeds of its own. So a backup is *in doubt* once most members have new
-//! addresses at once, or once it finds that another cluster writes its stream. It then goes on in a new stream, which no beacon
-//! names. A cluster that has merely moved looks the same, so its operator ends the doubt by registering the repository again.
+//! addresses at once, or once it finds that another cluster writes its stream. It goes on, but no follower takes its segments,
+//! and it lights no beacon. A cluster that has merely moved looks the same, so its operator ends the doubt by registering the repository again.
 
 use epochal_compat::ClusterVersion;
 use epochal_gateway::Gateway;
 use serde::{Deserialize, Serialize};
+
+pub const ADVICE: &str =
+    "If the source has only moved to new addresses, or is the original, register the repository there again";
 
 /// Where a cluster is, since one registration of a repository. It is empty before cluster version 11.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ pub struct Home {
 /// What a backup has to do about its [`Home`].
 pub enum Finding {
     Nothing,
-    /// It must leave its stream to the cluster that may be the original.
+    /// It has come to be in doubt.
     MayBeACopy,
     /// Its followers need a snapshot to go on from.
     IsVouchedFor,
@@ -43,6 +46,12 @@ impl Home {
 
     pub fn doubt(&mut self) {
         self.is_in_doubt = !self.addresses.is_empty();
+    }
+
+    pub fn warn(&self, repository: &str) {
+        if self.is_in_doubt {
+            tracing::warn!("this cluster may be a copy, so no follower of [{repository}] takes its writes. {ADVICE}");
+        }
     }
 
     /// Brings it up to date with the cluster, and with the repository's own.

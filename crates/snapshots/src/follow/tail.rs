@@ -1,5 +1,6 @@
 //! Reads a stream's segments as they appear, ahead of their replay.
 
+use super::home::ADVICE;
 use crate::format::*;
 use crate::store::{Store, is_damage};
 use epochal_dsl::failure::Result;
@@ -112,8 +113,7 @@ impl Tail {
             Outlook::Gap(format!("[{path}] is missing or damaged, so it waits for the source's next snapshot"))
         } else if !beyond.is_empty() {
             Outlook::Gap(format!(
-                "the log ends at epoch {end}, and begins anew, so it waits for the source's next snapshot. If the source has \
-                 moved to new addresses, or was copied, register the repository there again"
+                "the log ends at epoch {end}, and begins anew, so it waits for the source's next snapshot. {ADVICE}"
             ))
         } else {
             Outlook::End
@@ -148,7 +148,11 @@ impl Tail {
 
     fn add(&mut self, found: Option<Segment>) -> Result<()> {
         let after = self.end();
-        if found.as_ref().is_some_and(|it| it.after != after || it.epoch <= after || it.for_followers.is_none()) {
+        if found.as_ref().is_some_and(|it| it.is_in_doubt) {
+            let how = format!("may be that of a copy of the source. {ADVICE}");
+            return Err(self.store.damaged(&segment_path(&self.stream, after), how));
+        } else if found.as_ref().is_some_and(|it| it.after != after || it.epoch <= after || it.for_followers.is_none())
+        {
             return Err(self
                 .store
                 .damaged(&segment_path(&self.stream, after), "is not one that can be followed there"));
