@@ -235,3 +235,14 @@ fn the_tasks_of_a_key_end_with_it_and_write_nothing_afterwards() {
     assert_eq!(["revoked", "replaced"].map(count), copied[..2]);
     assert_eq!(admin.get(&other).ok()["completed"], false);
 }
+
+/// An open bug. The script of the filter is run on all that the key's own query lets through.
+#[test]
+#[should_panic(expected = "the status tells of a hidden document")]
+fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
+    let (_cluster, admin, ann) = with_added_key(json!({"filter": {"script": {"script": "doc['seller'].value == 1"}}}));
+    admin.put("/shop/_doc/1?timeout=25s", json!({"seller": 1, "cost": 1})).ok();
+    admin.put("/shop/_doc/2", json!({"cost": 4711})).ok();
+    let status = |least: u64| ann.post("/shop/_count", json!({"query": {"range": {"cost": {"gte": least}}}})).status;
+    assert_eq!(status(4711), status(4712), "the status tells of a hidden document");
+}
