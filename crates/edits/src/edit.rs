@@ -15,6 +15,7 @@ use crate::pricing::{Precedent, Pricing, cost_of_replacing, size_if_outgrown};
 use crate::vectors::{Given, NO_ROW, SPLICED_BYTE_COST, VectorFields, Vectors};
 use crate::{codebook, foresight, scripted};
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::{Indexers, Width};
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
@@ -165,14 +166,21 @@ impl<'o> Editor<'o> {
 
 /// What an update's answer has of a source. The mapping's filter is applied here, since a retry may
 /// be given the result when the mapping is gone.
-fn as_shown(source: &[u8], schema: &Schema, meter: &CostMeter) -> Result<Option<Bytes>, Error> {
+fn as_shown(
+    source: &[u8],
+    schema: &Schema,
+    version: ClusterVersion,
+    meter: &CostMeter,
+) -> Result<Option<Bytes>, Error> {
     meter.charge(prices::of_showing(source, schema))?;
     match &schema.options.0.source {
         SourceFilter::All => Ok(Some(Bytes::copy_from_slice(source))),
         SourceFilter::Nothing => Ok(None),
         filter => {
             let mut shown = Vec::new();
-            Projection::new(filter).apply(source, &mut shown);
+            let projection =
+                if version >= ClusterVersion::V11 { Projection::of_mapping(schema) } else { Projection::new(filter) };
+            projection.apply(source, &mut shown);
             Ok(Some(shown.into()))
         }
     }
@@ -344,9 +352,15 @@ impl<'a> Edit<'a> {
         {
             return Err(error.clone());
         }
+        let cluster_version = self.head.cluster_version.0;
         let show = |source: Option<&[u8]>, vectors: Option<&Vectors>| {
             let Some(source) = source.filter(|_| extras.is_some_and(|extras| extras.show)) else { return Ok(None) };
-            as_shown(vectors.map(|vectors| vectors.splice(source, before)).as_deref().unwrap_or(source), schema, meter)
+            as_shown(
+                vectors.map(|vectors| vectors.splice(source, before)).as_deref().unwrap_or(source),
+                schema,
+                cluster_version,
+                meter,
+            )
         };
         // Postings are removed by making them again, so fields that were mapped since must stay out of it.
         let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
@@ -399,8 +413,7 @@ impl<'a> Edit<'a> {
             }
             _ => &[],
         };
-        let given =
-            Given { filings: given, has_lanes: self.head.cluster_version.0 >= epochal_compat::ClusterVersion::V11 };
+        let given = Given { filings: given, has_lanes: cluster_version >= ClusterVersion::V11 };
         let (source, vectors) = match (source, old_vectors) {
             (None, _) => (None, None),
             (source, old) if item.action == Action::Reissue => (source, old.map(|old| old.refiled(given))),

@@ -143,6 +143,11 @@ impl Codebook {
         found.ok().map(|place| self.numbered[place]).or((number == Cell::FIRST.number()).then_some(Cell::FIRST))
     }
 
+    /// That of one of its cells. The first has none.
+    pub fn centroid_of(&self, cell: Cell) -> Option<&[u8]> {
+        self.regions.iter().find_map(|region| Some(region.centroid_of(region.cells.iter().position(|it| *it == cell)?)))
+    }
+
     /// The cell that a vector belongs in, and its code there. Without lanes, other vectors of its document have `taken` some.
     pub fn file(&self, space: Space, point: &Point, taken: &[Cell]) -> (Cell, Vec<u8>) {
         let mut order = Order::among(self, self.open, space.of_cells(), point);

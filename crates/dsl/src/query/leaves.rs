@@ -189,6 +189,13 @@ impl Compiler<'_> {
             return self.any_of(vec![key.exists()]);
         }
         let named = self.schema.find(&name);
+        if let Some((id, _)) = named.filter(|(_, field)| self.meter.hides_fields && !field.indexed && !field.doc_values)
+            && epochal_source::fields_left_out(self.schema).contains(&id)
+        {
+            return Err(Failure::against_mapping(format!(
+                "[{name}] is left out of [_source] and is not indexed, so this API key is not told which documents have it"
+            )));
+        }
         let is_meant = |field: &Field| match named {
             Some(_) => field.name == name,
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),

@@ -155,33 +155,40 @@ fn no_field_that_is_left_out_reaches_a_limited_key_and_it_cannot_use_one_that_is
         "parts": {"type": "nested", "properties": {"x_cost": unindexed("integer")}},
         "spec": {"properties": {"cost": unindexed("integer")}},
         "x_rank": {"type": "integer", "store": true}, "x_note": {"type": "text", "store": true}, "x_hint": {"type": "completion"},
+        "tip": {"type": "completion"}, "No": unindexed("integer"), "maker": {"properties": {"cost": unindexed("integer")}},
     });
-    let source = json!({"excludes": ["x_*", "parts.x_cost", "spec.cost"]});
+    let source = json!({"excludes": ["x_*", "parts.x_cost", "spec.cost", "tip.input", "No.", "maker..cost"]});
     admin.put("/shop?timeout=25s", json!({"mappings": {"_source": source, "properties": properties}})).ok();
     let listing = json!({
         "seller": "ann", "x_cost": 4711, "x_name": "marker", "x_place": [4.4711, 4.4711], "x_host": "4711::4711", "x_look": [4711],
         "parts": [{"x_cost": 4711}], "spec.": {"cost": 4711}, "x_rank": 4711, "x_note": "marker", "x_hint": "marker",
+        "tip": {"input": "marker"}, "No.": 4711, "maker.": {"cost": 4711},
     });
     admin.put("/shop/_doc/1", listing).ok();
 
-    for name in ["x_cost", "x_name", "copy", "x_place", "x_host", "x_look", "parts.x_cost", "spec.cost"] {
+    for name in
+        ["x_cost", "x_name", "copy", "x_place", "x_host", "x_look", "parts.x_cost", "spec.cost", "No", "maker.cost"]
+    {
         for search in searches_of(name).concat() {
             told(&partner, "POST", "/shop/_search", &search);
         }
     }
-    for name in ["x_rank", "x_note", "x_hint"] {
+    for name in ["x_rank", "x_note", "x_hint", "tip"] {
         for search in &searches_of(name)[0] {
             told(&partner, "POST", "/shop/_search", search);
         }
     }
     told(&partner, "GET", "/shop/_doc/1", &Value::Null);
-    told(&partner, "POST", "/shop/_update/1", &json!({"doc": {"seller": "ann"}, "_source": true}));
+    for client in [&partner, &admin] {
+        told(client, "POST", "/shop/_update/1", &json!({"doc": {"seller": "ann"}, "_source": true}));
+    }
     let throw = json!({"script": "throw new IllegalArgumentException('' + ctx._source['spec.'].cost)"});
     assert_eq!(told(&partner, "POST", "/shop/_update/1", &throw).0, 403);
 
     let by = |client: &Client, search: Value| client.post("/shop/_search", search);
     let dear = json!({"range": {"x_cost": {"gt": 4000}}});
     by(&partner, json!({"query": dear})).expect(400);
+    by(&partner, json!({"aggs": {"it": {"missing": {"field": "x_cost"}}}})).expect(400);
     by(&partner, json!({"docvalue_fields": ["x_cost"]})).ok();
     assert_eq!(by(&admin, json!({"sort": "x_cost"})).ok()["hits"]["hits"][0]["sort"], json!([4711]));
     assert_eq!(by(&partner, json!({"sort": "x_rank"})).ok()["hits"]["hits"][0]["sort"], json!([4711]));

@@ -49,8 +49,8 @@ impl Updates {
         Updates(updates.map(|(position, write)| (position, write.index.clone())).collect())
     }
 
-    /// One may have failed for an old value, which a field that was mapped later does not take. And what a partition shows
-    /// of one that has succeeded goes by the spelling of its keys.
+    /// One may have failed for an old value, which a field that was mapped later does not take. And before cluster version 11,
+    /// what a partition shows of one that has succeeded goes by the spelling of its keys.
     pub fn censor(&self, outcomes: &mut [WriteOutcome], catalog: Option<&Catalog>) {
         for (position, name) in &self.0 {
             let Some(WriteOutcome { result, aliased, shown, .. }) = outcomes.get_mut(*position) else { continue };

@@ -34,13 +34,17 @@ enum Plan<'a> {
 struct Filter<'a> {
     includes: Patterns<'a>,
     excludes: Patterns<'a>,
-    /// Whether the excludes take a key for the [field that it names](crate::field_name), however it is spelt.
+    /// Whether the excludes also take a key for the [field that it names](crate::field_name).
     excludes_fields: bool,
 }
 
 impl Filter<'_> {
     fn root(&self) -> Paths<'_> {
-        Paths { includes: self.includes.root(), excludes: self.excludes.root(), excludes_fields: self.excludes_fields }
+        Paths {
+            includes: self.includes.root(),
+            excludes: self.excludes.root(),
+            excluded_fields: self.excludes_fields.then(|| self.excludes.root()).flatten(),
+        }
     }
 }
 
@@ -69,7 +73,7 @@ impl<'a> Projection<'a> {
 
     /// Whether it lets through all that a source may have under this key.
     pub fn keeps_whole(&self, key: &str) -> bool {
-        self.keeps(key, |inside| inside.includes.is_none() && inside.excludes.is_none())
+        self.keeps(key, |inside| inside.is_whole())
     }
 
     /// Whether it lets through a string, a number or a boolean at this path.
@@ -118,7 +122,8 @@ struct Paths<'a> {
     /// `None` if an include covers the whole value.
     includes: Option<Place<'a>>,
     excludes: Option<Place<'a>>,
-    excludes_fields: bool,
+    /// The same, matched with the names of the fields instead of the keys.
+    excluded_fields: Option<Place<'a>>,
 }
 
 impl<'a> Paths<'a> {
@@ -130,7 +135,7 @@ impl<'a> Paths<'a> {
             let Some(inside) = self.inside(&key.decode()) else { return cursor.skip_stored().map(drop) };
             let start = out.len();
             write_key(out, key);
-            if inside.includes.is_none() && inside.excludes.is_none() {
+            if inside.is_whole() {
                 out.extend_from_slice(cursor.skip_stored()?.as_bytes());
             } else if !inside.value(cursor, out)? && inside.includes.is_some() {
                 out.truncate(start);
@@ -143,7 +148,7 @@ impl<'a> Paths<'a> {
 
     fn show_all_patched_by(&self, patch: &mut Cursor) -> Result<bool, Error> {
         match patch.shape() {
-            _ if self.includes.is_none() && self.excludes.is_none() => patch.skip().map(|_| true),
+            _ if self.is_whole() => patch.skip().map(|_| true),
             Shape::Scalar => patch.skip().map(|_| self.includes.is_none()),
             // It is compared whole, with whatever is left out of its elements.
             Shape::Array => patch.skip().map(|_| false),
@@ -171,13 +176,19 @@ impl<'a> Paths<'a> {
             Some(Verdict::Inside(place)) => Some(place),
             Some(Verdict::Missed) => return None,
         };
-        let name = if self.excludes_fields { crate::field_name(key) } else { key };
-        let excludes = match self.excludes.as_ref().map(|place| place.judge(name)) {
-            None | Some(Verdict::Missed) => None,
-            Some(Verdict::Inside(place)) => Some(place),
-            Some(Verdict::Whole) => return None,
+        let left = |excludes: &Option<Place<'a>>, key| match excludes.as_ref().map(|place| place.judge(key)) {
+            None | Some(Verdict::Missed) => Some(None),
+            Some(Verdict::Inside(place)) => Some(Some(place)),
+            Some(Verdict::Whole) => None,
         };
-        Some(Paths { includes, excludes, excludes_fields: self.excludes_fields })
+        let (excludes, excluded_fields) =
+            (left(&self.excludes, key)?, left(&self.excluded_fields, crate::field_name(key))?);
+        Some(Paths { includes, excludes, excluded_fields })
+    }
+
+    /// Whether all of the value is wanted.
+    fn is_whole(&self) -> bool {
+        self.includes.is_none() && self.excludes.is_none() && self.excluded_fields.is_none()
     }
 
     /// The same for any value. An array loses the elements of which nothing is left.

@@ -63,6 +63,13 @@ pub(super) struct Candidates<'a> {
     account: Account,
 }
 
+/// A cell in which a vector that equals the query could be.
+pub(super) struct Home {
+    lanes: Vec<(Cell, f32)>,
+    /// The bound that such a vector would have there.
+    pub own_bound: f64,
+}
+
 fn sort_value(hit: &Hit, from_last: usize) -> i64 {
     if let Some(Some(Value::Number(number))) = hit.sort.iter().nth_back(from_last) { *number } else { 0 }
 }
@@ -217,21 +224,34 @@ impl<'a> Candidates<'a> {
         Ok(())
     }
 
-    /// So many of the best in each of its homes by itself.
-    pub async fn best_at_home(&self, searcher: &Searcher<'_, impl Groups>, each: usize) -> Result<Vec<Hit>, Error> {
-        self.account.charge(MEMORY_FOR_A_CANDIDATE * each * self.homes.len())?;
-        let mut all = Vec::new();
-        for home in &self.homes {
+    /// Those of its homes that have been read.
+    pub fn homes(&self, codebook: &Codebook) -> Vec<Home> {
+        let Wanted { target, point, .. } = self.wanted;
+        let home = |&home: &Cell| {
             let lanes = Vec::from_iter(self.cells.iter().copied().filter(|(cell, _)| cell.number() == home.number()));
-            all.extend(self.best_of(searcher, Vec::new(), &lanes, each).await?.0);
-        }
-        Ok(all)
+            let (code, mut own) = (point.code(codebook.centroid_of(home)), Vec::new());
+            Estimator::new(target.space, point).append_bounds(lanes.first()?.1, &code, &mut own);
+            Some(Home { lanes, own_bound: own[0] })
+        };
+        self.homes.iter().filter_map(home).collect()
+    }
+
+    /// The next page of the candidates in one of those, the best first.
+    pub async fn at_home(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        home: &Home,
+        (last, page): (Option<&Hit>, usize),
+    ) -> Result<Vec<Hit>, Error> {
+        let account = self.account.part();
+        account.charge(MEMORY_FOR_A_CANDIDATE * page)?;
+        Ok(self.best_of(searcher, Vec::new(), &home.lanes, (last, page)).await?.0)
     }
 
     /// Takes in the best candidates of some cells, and gives the number of all that they have.
     async fn read(&mut self, searcher: &Searcher<'_, impl Groups>, cells: &[(Cell, f32)]) -> Result<u64, Error> {
         let earlier = std::mem::take(&mut self.hits);
-        let (hits, matches) = self.best_of(searcher, earlier, cells, self.wanted.page).await?;
+        let (hits, matches) = self.best_of(searcher, earlier, cells, (None, self.wanted.page)).await?;
         self.hits = hits;
         Ok(matches)
     }
@@ -242,7 +262,7 @@ impl<'a> Candidates<'a> {
         searcher: &Searcher<'_, impl Groups>,
         mut hits: Vec<Hit>,
         cells: &[(Cell, f32)],
-        page: usize,
+        (last, page): (Option<&Hit>, usize),
     ) -> Result<(Vec<Hit>, u64), Error> {
         let Wanted { target, point, filter, .. } = self.wanted;
         let mut matches = 0;
@@ -259,7 +279,7 @@ impl<'a> Candidates<'a> {
             let nearness = Nearness { field: target.field, estimator: Estimator::new(target.space, point), cells };
             let mut search = self.search(all_of(vec![names, filter.clone()]), page);
             search.sort.insert(0, SortKey::new(SortBy::Nearness(Arc::new(nearness)), true));
-            search.count_up_to = u64::MAX;
+            (search.count_up_to, search.after) = (u64::MAX, last.map(|hit| hit.sort.to_vec()));
             let found = searcher.search(&search).await?;
             matches += count_of(&found);
             hits.extend(found.hits);

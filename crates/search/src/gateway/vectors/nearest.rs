@@ -10,6 +10,7 @@
 //!    there are none, or [`MAX_COMPARED`] have been.
 //! 5. If that limit has cut it short, so are the best of each of the query's [homes](epochal_vectors::Rings::with_homes). The bounds
 //!    of a cell whose centre is far, or of the first, are loose, and would otherwise crowd out nearer vectors with tight ones.
+//!    They go on at least down to the bound that the query itself would have there, however many that takes.
 //!
 //! So vectors that their codes tell apart badly take more work, and are found all the same. No estimate of a list's length and no
 //! [limit](crate::Limits) has a say, since gateways could differ in those.
@@ -20,7 +21,7 @@
 //! A radial search is one for [`FIRST_RADIAL_K`] neighbours, and then for ten times as many, until one of them is outside the radius.
 
 use super::super::{Groups, KnownMatch, Searcher};
-use super::candidates::{Candidates, Wanted, bound_of, cell_of, seq_no_of};
+use super::candidates::{Candidates, Home, Wanted, bound_of, cell_of, seq_no_of};
 use super::has_vectors;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, Cell, Error, ErrorKind, Found, Hit, Nearest, Query, Search, Seq, Target};
@@ -41,6 +42,7 @@ const RADIAL_GROWTH: usize = 10;
 const USUAL_K: f64 = 10.0;
 /// A neighbour is copied into the steps that are under way.
 const MEMORY_FOR_A_NEIGHBOUR: usize = 256;
+const MEMORY_FOR_A_SEEN: usize = 2 * size_of::<Seq>();
 
 /// A vector that has been compared.
 struct Neighbour {
@@ -126,6 +128,29 @@ impl<G: Groups> Searcher<'_, G> {
         }
     }
 
+    async fn compare_at_home(
+        &self,
+        candidates: &Candidates<'_>,
+        home: &Home,
+        neighbours: &mut Neighbours<'_>,
+    ) -> Result<(), Error> {
+        let Target { space, vector, .. } = &**neighbours.target;
+        let (own_score, mut last, mut size) = (space.score(space.closeness(vector, vector)), None, COMPARED_AT_HOME);
+        loop {
+            let mut page = candidates.at_home(self, home, (last.as_ref(), size)).await?;
+            page.retain(|it| neighbours.may_admit(it));
+            self.groups.account().charge(MEMORY_FOR_A_SEEN * page.len())?;
+            neighbours.compare(self.groups, &page).await?;
+            // Otherwise a search for a vector that very many documents have would compare them all.
+            let has_enough = neighbours.best.get(neighbours.k - 1).is_some_and(|it| it.score >= own_score);
+            last = page.get(size - 1).filter(|it| bound_of(it) >= home.own_bound && !has_enough).cloned();
+            if last.is_none() {
+                return Ok(());
+            }
+            size = MAX_COMPARED.min(GROWTH * size);
+        }
+    }
+
     async fn best(
         &self,
         nearest: &Nearest,
@@ -163,9 +188,9 @@ impl<G: Groups> Searcher<'_, G> {
             neighbours.compare(self.groups, &batch[..batch.partition_point(|it| neighbours.may_admit(it))]).await?;
         }
         if neighbours.compared >= most && !candidates.are_few {
-            let mut best = candidates.best_at_home(self, COMPARED_AT_HOME).await?;
-            best.retain(|it| neighbours.may_admit(it));
-            neighbours.compare(self.groups, &best).await?;
+            for home in candidates.homes(codebook) {
+                self.compare_at_home(&candidates, &home, &mut neighbours).await?;
+            }
         }
         let mut last = None;
         while candidates.has_uncoded {
