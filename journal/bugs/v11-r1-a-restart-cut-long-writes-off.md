@@ -8,6 +8,8 @@
 A wait that was set before then is cut off after 9 s: a read with a 503, and a write with an unknown outcome. By then the gateway has ended its proposals, so that answer keeps its promise.
 The balancer gives a 500 in place of its own 502 or 504, unless the request is a read or has a key.
 
+A bulk could have 32 instalments under way, which on crowded cores outlasted those 7 s, so that one run of its script got a true but needless 500. It now keeps no more under way than the cluster gets through in 2 s.
+
 **What was tried.** HAProxy 2.6 gives no status at all if a server dies during any but the first request of a client's connection. It closes the connection, also with `http-reuse never`.
 Only closing every connection after one request would avoid that. So a crash can still have a write without a key sent twice, as it can without a balancer, and `docs/deploying.md` says so.
 

@@ -21,6 +21,8 @@ const MAX_COSTLY_UNDER_WAY: usize = 2;
 const OPENING: usize = 4;
 /// None is sent with less time left than so many times what it is likely to take, as it would be left with an unknown outcome.
 const MARGIN: u32 = 3;
+/// No more are under way than the cluster gets through in this time, so that all are decided before a drain has ended.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const DECLINED: &str = "not applied: its bulk is [atomic]";
 
@@ -55,6 +57,11 @@ impl Times {
         *self = Times { quickest: self.quickest.min(took), by_place: took / place };
     }
 
+    /// Whether one more would wait for too long behind the others. Time that any takes, as on a slow link, is no such wait.
+    fn is_backed_up(&self, place: u32) -> bool {
+        place > 2 && place * self.by_place > self.quickest + MAX_BACKLOG
+    }
+
     /// How much of the timeout must be left for one more to be sent.
     fn needed(&self, place: u32, timeout: Duration, is_keyed: bool) -> Duration {
         let needed = MARGIN * self.quickest.max(place * self.by_place);
@@ -84,7 +91,7 @@ impl Run<'_> {
             let has_room = bytes < window && under_way.len() < max_under_way.min(OPENING * applied);
             let place = 1 + under_way.len() as u32;
             let has_time = self.left() > times.needed(place, self.timeout, is_keyed);
-            let may_send = awaited.is_none() && has_room && has_time && failure.is_none();
+            let may_send = awaited.is_none() && has_room && has_time && !times.is_backed_up(place) && failure.is_none();
             let has_new_name = unsent.front().filter(|_| may_send).map(|turn| self.has_new_name(&turn.instalment));
             if let Some(has_new_name) = has_new_name.filter(|&has_one| !(has_one && is_trying_a_name))
                 && let Some(turn) = unsent.pop_front()
