@@ -341,7 +341,9 @@ fn choose<'a>(
         let pattern = Pattern::new(part);
         let fitting = Vec::from_iter(all.iter().filter(|name| pattern.fits(name)));
         // An exclusion is not understood, and must not be passed over.
-        if fitting.is_empty() && (part.trim_start().starts_with('-') || !part.contains('*') && !ignores_missing) {
+        if fitting.is_empty()
+            && (epochal_api::names::looks_like_an_exclusion(part) || !part.contains('*') && !ignores_missing)
+        {
             return Err(part);
         }
         chosen.extend(fitting.into_iter().map(|name| name.to_string()));

@@ -49,9 +49,14 @@ pub fn patterns(expression: &str) -> impl Iterator<Item = &str> {
     expression.split(',').map(|pattern| if pattern == "_all" { "*" } else { pattern })
 }
 
+/// Whether it begins with a `-`, perhaps after what no name begins with. A `+` is a space that was encoded as in a form.
+pub fn looks_like_an_exclusion(part: &str) -> bool {
+    part.trim_start_matches(|it: char| it.is_whitespace() || matches!(it, '+' | '"')).starts_with('-')
+}
+
 /// For a deletion that knows no exclusions, and would take what one was meant to spare.
 pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Result<()> {
-    match patterns.find(|pattern| pattern.trim_start().starts_with('-')) {
+    match patterns.find(|pattern| looks_like_an_exclusion(pattern)) {
         Some(exclusion) => Err(Failure::illegal(format!("an exclusion is not supported here: [{exclusion}]"))),
         None => Ok(()),
     }
@@ -61,10 +66,11 @@ pub fn refuse_exclusions<'a>(mut patterns: impl Iterator<Item = &'a str>) -> Res
 pub(super) fn refuse_idle_exclusions(expression: &str, expands_wildcards: bool) -> Result<()> {
     for (text, part) in patterns(expression).zip(parts(expression)) {
         let fault = match part {
-            _ if !text.trim_start().starts_with('-') => continue,
+            _ if !looks_like_an_exclusion(text) => continue,
             _ if text.contains(char::is_whitespace) => "has a space",
+            _ if !text.starts_with('-') => "does not begin with its [-]",
             Part { is_exclusion: false, .. } => "follows no wildcard",
-            _ if part.name.starts_with('-') => "has a second [-]",
+            _ if part.name.starts_with(['-', '+', '"']) => "begins as no name does",
             _ if !expands_wildcards => "is beside an [expand_wildcards] that fits no index",
             _ => continue,
         };

@@ -9,6 +9,8 @@ mod resolved;
 mod selection;
 
 pub use aliases::choose_aliases;
-pub use expression::{find, is_single, name_missing_index, patterns, refuse_exclusions, single, work_of_matching};
+pub use expression::{
+    find, is_single, looks_like_an_exclusion, name_missing_index, patterns, refuse_exclusions, single, work_of_matching,
+};
 pub use resolved::{Resolved, check_exclusions_spare, whole_index};
 pub use selection::Selection;

@@ -84,7 +84,17 @@ fn a_write_by_a_query_refuses_an_exclusion_that_would_not_spare_its_index() {
 #[test]
 fn no_request_that_deletes_or_changes_passes_over_what_looks_like_an_exclusion() {
     let (_server, client) = colours();
-    for names in ["i2,i3,-i3*", "i2,i3,-i3", "i*,%20-i3*", "i*,-%20i3*", "i*,-i3*%20", "i*,--i3*", "-i3*,i*"] {
+    for names in [
+        "i2,i3,-i3*",
+        "i2,i3,-i3",
+        "i*,%20-i3*",
+        "i*,-%20i3*",
+        "i*,-i3*%20",
+        "i*,--i3*",
+        "i*,+-i3*",
+        "i*,-+i3*",
+        "-i3*,i*",
+    ] {
         for (method, path, body) in [
             ("DELETE", "", ""),
             ("POST", "/_delete_by_query", r#"{"query":{"match_all":{}}}"#),
