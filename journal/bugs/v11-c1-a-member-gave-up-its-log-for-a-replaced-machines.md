@@ -48,4 +48,5 @@ A log that has been set aside now stays so for the whole process. Before, the ne
 - At version 9, a copy's disk beside a vacant seat now stops the cluster until it is put right. It used to go on with the peer's log.
 - At version 9, a member waits if it meets a machine that was replaced so long ago that their logs no longer overlap, until that is turned off.
 - A member that is vetted starts up to a second later if one peer takes no part and the other is silent, and 1.5 s later if its peer's log ends with an epoch that was never sealed.
-- A copy's disk that comes while the voting peer is restarting too is still shown. That is K35.
+
+[A later entry](v11-a-copys-member-made-a-majority-with-a-returning-one.md) has what a test of this fix found.

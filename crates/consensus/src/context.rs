@@ -76,6 +76,8 @@ pub enum Obstacle {
     /// This peer has applied entries that this replica's log is not known to have. Either this disk has been in a copy of the cluster,
     /// or that machine was replaced long ago.
     Disputed(usize),
+    /// The state machine has this against a peer's log, which would take the place of the others.
+    Objection(String),
     /// This peer finds another process at this replica's address, which takes part in its seat.
     SeatTaken(usize),
     /// This replica's disk is empty, and the process that answers for this peer is not the last that has held its seat.

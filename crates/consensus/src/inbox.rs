@@ -90,6 +90,15 @@ impl<S: StateMachine> Inbox<S> {
     /// Runs `work` while staying out of Raft. Peers that recover are still answered, from `image` if there is one:
     /// otherwise three replicas that start together would wait for each other for ever.
     pub async fn abstain<T>(&mut self, image: Option<&Image>, work: impl Future<Output = T>) -> T {
+        self.abstain_showing(|_| image, work).await
+    }
+
+    /// The same, but each survey is answered from the image that is chosen for it, if any is.
+    pub async fn abstain_showing<'a, T>(
+        &mut self,
+        image_for: impl Fn(&Survey) -> Option<&'a Image>,
+        work: impl Future<Output = T>,
+    ) -> T {
         let mut work = pin!(work);
         loop {
             let event = tokio::select! {
@@ -97,13 +106,17 @@ impl<S: StateMachine> Inbox<S> {
                 output = &mut work => return output,
                 Some(event) = self.events.recv() => event,
             };
-            match (event, image) {
-                (Event::Propose { reply, .. }, _) => drop(reply.send(Err(ProposeError::NotLeader))),
+            match event {
+                Event::Propose { reply, .. } => drop(reply.send(Err(ProposeError::NotLeader))),
                 // There is nothing to forget: tickets and acknowledgements last for one incarnation, and none is under
                 // way.
-                (Event::Fence(_, reply), _) => drop(reply.send(())),
-                (Event::Survey(survey, reply), Some(image)) => drop(reply.send(survey.answer(image))),
-                (Event::Survey(..), None) | (Event::Deliver(_), _) => {}
+                Event::Fence(_, reply) => drop(reply.send(())),
+                Event::Survey(survey, reply) => {
+                    if let Some(image) = image_for(&survey) {
+                        let _ = reply.send(survey.answer(image));
+                    }
+                }
+                Event::Deliver(_) => {}
             }
         }
     }

@@ -18,6 +18,7 @@ use crate::machine::StateMachine;
 use crate::recovery::{Recovered, recover, vetting::vet};
 use crate::remains::Remains;
 use crate::replica::Replica;
+use crate::wire::Survey;
 
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
@@ -90,14 +91,16 @@ async fn live<S: StateMachine>(
     check_place::<S>(context, &own, Config { receipt: Vec::new(), ..context.config.clone() })?;
     // We may be unable to take part before that one has answered.
     context.name_partner(own.seating().0);
+    // No recovery gets by with such a survey alone.
+    let shown_while_vetted = |survey: &Survey| known.as_ref().or((survey.last == Survey::WHOLE.last).then_some(&own));
     if matches!(trust, Trust::Unproven)
         && own.last().index > 0
         && context.absent().is_none()
-        && let Some(stand_in) = inbox.abstain(known.as_ref(), vet::<S>(context, &own)).await
+        && let Some(stand_in) = inbox.abstain_showing(shown_while_vetted, vet::<S>(context, &own)).await
     {
         *trust = Trust::SetAside(stand_in.into());
     }
-    context.learn(own.ballot.tenures.0);
+    context.holders.send_modify(|holders| holders.recall(me, own.ballot.tenures.0));
     let (own, set_aside) = match trust {
         Trust::SetAside(stand_in) => (known.insert(Image::clone(stand_in)), Some(own)),
         Trust::Unproven | Trust::Proven => (known.insert(own), None),

@@ -84,6 +84,14 @@ impl Holders {
         self.own.take_if(|own| *own != self.known.0[me]);
     }
 
+    /// Takes in the list of its own ballot. A build of cluster version 9 keeps only that, so the file of tenures may be far behind it.
+    pub fn recall(&mut self, me: usize, saved: Tenures) {
+        if saved.follows(self.known) {
+            self.known = saved;
+        }
+        self.learn(me, saved);
+    }
+
     /// Takes in the list of a fence, unless it has forked. Its sender may be dead, and one that lives finds the fork in its survey.
     pub fn grant(&mut self, me: usize, claimed: Tenures) {
         if claimed.follows(self.known) {
@@ -146,6 +154,9 @@ mod tests {
         let mut gone_back = peer;
         gone_back.learn(1, Tenures([by_the_clock(9001), peer.known.0[1], peer.known.0[2]]));
         assert_eq!(gone_back.known.0[0], by_the_clock(9001));
+        let mut upgraded_again = peer;
+        upgraded_again.recall(1, replaced);
+        assert_eq!(upgraded_again.known, replaced);
         let forked = Tenures([Tenure { number: 9002, ..Tenure::NOBODY }, replaced.0[1], replaced.0[2]]);
         for told in [replaced, forked] {
             let mut peer = peer;

@@ -107,6 +107,9 @@ impl Survey {
     /// Asks for no log.
     pub const BRIEF: Survey = Survey { last: Position { term: u64::MAX, index: u64::MAX } };
 
+    /// Asks for any log.
+    pub const WHOLE: Survey = Survey { last: Position { term: 0, index: 0 } };
+
     /// All that the image has to say.
     pub fn answer(&self, image: &Image) -> Report {
         let last = image.last();

@@ -1,6 +1,7 @@
 //! Keeps the log of a copy of the cluster from being taken for the best, unless a peer has vouched for the disk.
 //!
-//! Nobody is shown our log meanwhile, since our claim can make a peer recover too.
+//! Meanwhile nobody can recover by our answers, and we make no claim, which could have a peer recover too. Only a peer that is being
+//! vetted itself is shown our log.
 //!
 //! **A log gives way only to two peers that could decide without us:** both take part, they have the same [tenures](crate::tenure), and
 //! each has a vote by the other's log. Neither is then a machine that was replaced, so between them they have all that is committed.
@@ -8,6 +9,9 @@
 //! **One peer's word is never enough,** though its log has the third seat vacant. It may have been replaced since, and then believes
 //! that it takes part. Our log may be the only one with what its successor has committed, so we keep it. We show it too if it has all that
 //! the peer has applied. Otherwise it may be a copy's, and we wait.
+//!
+//! A peer that takes no part has applied nothing, so then it is our [receipt](crate::Config::receipt) that tells. We let nobody recover until
+//! we have seen the logs that they would choose from, and the better ones have it.
 //!
 //! `testing/spec/src/vetting.rs` is the model.
 
@@ -18,8 +22,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
 use super::{PAUSE_AFTER_SURVEY, RETRY_PAUSE, SILENCE};
-use crate::context::{Context, Obstacle};
-use crate::image::{Image, Position};
+use crate::context::{Config, Context, Obstacle};
+use crate::image::Image;
 use crate::machine::StateMachine;
 use crate::seating::Seating;
 use crate::wire::{Report, Survey};
@@ -27,7 +31,12 @@ use crate::wire::{Report, Survey};
 /// The latest from one peer.
 enum Word {
     Silence,
-    TakesNoPart,
+    TakesNoPart {
+        /// Whether the better of its log and ours has the other peer's seat vacant. Its own does not bear that out.
+        is_third_vacant: bool,
+    },
+    /// It takes no part, and its log would win, though that lacks our receipt. It holds what the state machine says of that.
+    LacksReceipt(String),
     /// It takes part, and the other peer has a vote by its log.
     Counts(Box<Report>),
     /// It takes part without the other peer, and our log does no harm to its own.
@@ -50,33 +59,44 @@ pub async fn vet<S: StateMachine>(context: &Context, own: &Image) -> Option<Imag
         if let Ok(answer) = timeout(SILENCE, calls.next()).await {
             let (peer, word) = answer?;
             calls.push(ask(peer, if matches!(word, Word::Silence) { RETRY_PAUSE } else { 2 * PAUSE_AFTER_SURVEY }));
-            words.insert(peer, word);
+            // A dispute stands until that peer says otherwise.
+            if !matches!((&word, words.get(&peer)), (Word::Silence, Some(Word::Disputes))) {
+                words.insert(peer, word);
+            }
         }
         let find = |is_it: fn(&Word) -> bool| words.iter().find(|(_, word)| is_it(word)).map(|(&peer, _)| peer);
         let is_silent = |peer: &usize| words.get(peer).is_none_or(|word| matches!(word, Word::Silence));
         let (silent, is_late) = (Vec::from_iter(context.others().filter(is_silent)), began.elapsed() >= SILENCE);
         // A peer that takes no part may be waiting for us. But the other is given a moment, since it may be the one that votes.
-        let is_awaited = find(|it| matches!(it, Word::TakesNoPart)).is_some() && (words.len() == 2 || is_late);
-        let obstacle = match find(|it| matches!(it, Word::Disputes)) {
+        let is_awaited = (words.len() == 2 || is_late)
+            && (find(|it| matches!(it, Word::TakesNoPart { is_third_vacant: true })).is_some()
+                || find(|it| matches!(it, Word::TakesNoPart { .. })).is_some() && context.config.receipt.is_empty());
+        let objection = words.values().find_map(|it| if let Word::LacksReceipt(it) = it { Some(it) } else { None });
+        let obstacle = match (find(|it| matches!(it, Word::Disputes)), objection) {
             _ if find(|it| matches!(it, Word::Suffices)).is_some() => break,
-            Some(peer) => Obstacle::Disputed(peer),
-            None if silent.is_empty() || is_awaited => break,
-            None => Obstacle::Silent { peers: silent, has_state: own.ballot.term > 0 },
+            (Some(peer), _) => Obstacle::Disputed(peer),
+            (None, Some(objection)) => Obstacle::Objection(objection.clone()),
+            _ if silent.is_empty() || is_awaited => break,
+            _ => Obstacle::Silent { peers: silent, has_state: own.ballot.term > 0 },
         };
         context.obstacle.send_replace(is_late.then_some(obstacle));
     }
-    context.obstacle.send_if_modified(|it| it.take_if(|it| matches!(it, Obstacle::Disputed(_))).is_some());
+    context.obstacle.send_if_modified(|it| it.take_if(|it| !matches!(it, Obstacle::Silent { .. })).is_some());
     stand_in(own, words)
 }
 
 async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize) -> Word {
     let (place, third) = (&context.config.peers[peer], context.third(peer));
-    let Ok(report) = context.rpc.call_bulk(place, &Survey { last: Position::default() }).await else {
+    let Ok(report) = context.rpc.call_bulk(place, &Survey::WHOLE).await else {
         return Word::Silence;
     };
     let theirs = report.as_ref().and_then(|it| it.better.as_ref());
     let best = theirs.filter(|it| it.last() > own.last()).unwrap_or(own);
     let is_vacant = best.seating().0 == Seating::Vacant(third);
+    let is_waiting = report.as_ref().is_some_and(|it| !it.takes_part.0 && it.lost_peer.0.is_none());
+    if let Some(objection) = theirs.filter(|_| is_waiting).and_then(|it| objection_to::<S>(context, own, it)) {
+        return Word::LacksReceipt(objection);
+    }
     match (&report, theirs) {
         (Some(report), _) if report.lost_peer.0.is_some() => Word::Suffices,
         (Some(it), Some(theirs)) if it.takes_part.0 => match theirs.seating().0.excluded() == Some(third) {
@@ -85,9 +105,25 @@ async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize) -> W
             true if is_vacant => Word::Suffices,
             true => Word::Agrees,
         },
-        _ if is_vacant => Word::Suffices,
-        _ => Word::TakesNoPart,
+        (_, Some(theirs)) if is_vacant && theirs.seating().0.excluded() == Some(third) => Word::Suffices,
+        // It has yet to read its disk.
+        (None, _) if !context.config.receipt.is_empty() => Word::Silence,
+        _ => Word::TakesNoPart { is_third_vacant: is_vacant },
     }
+}
+
+/// Within one history, a log that is better than ours has every committed entry of ours.
+fn objection_to<S: StateMachine>(context: &Context, own: &Image, theirs: &Image) -> Option<String> {
+    let objection = |config: &Config, log: &Image| {
+        S::objection(config, context.rpc.address(), &log.snapshot().state, log.commands())
+    };
+    if theirs.last() <= own.last() || context.config.receipt.is_empty() {
+        return None;
+    }
+    // Any other objection is for the recovery to raise.
+    let without_receipt = Config { receipt: Vec::new(), ..context.config.clone() };
+    objection(&context.config, theirs)
+        .filter(|_| objection(&without_receipt, theirs).is_none() && objection(&context.config, own).is_none())
 }
 
 /// A leader that was cut off ends with entries that were never committed, so only those that the peer has applied count.

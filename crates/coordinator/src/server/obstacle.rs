@@ -54,6 +54,9 @@ impl Coordinator {
                  successor. Delete nothing, since either may hold the only whole log",
                 peer = address(peer)
             ),
+            Obstacle::Objection(reason) => {
+                format!("the coordinator's member at {me} lets no peer recover, since {reason}")
+            }
             Obstacle::SeatTaken(peer) => format!(
                 "a second process has been started as the coordinator's member at {me}, and takes no part while {} finds \
                  the first there. Turn off the one that is not wanted",

@@ -199,3 +199,50 @@ fn claims_that_an_older_disk_has_forgotten_hide_no_fork_while_its_clock_is_right
         assert_eq!(members.gateway(0).leader().await, None);
     });
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    VoterRestarts,
+    VoterIsCutOff,
+    CopyHasVacatedTheVoter,
+}
+
+#[test]
+fn nor_does_a_copys_disk_make_a_majority_with_the_member_that_returns_to_the_vacant_seat() {
+    for twist in [Twist::VoterRestarts, Twist::VoterIsCutOff, Twist::CopyHasVacatedTheVoter] {
+        play_with(Supported::BUILD, async |members| {
+            let world = members.world.clone();
+            world.machine("c").kill();
+            sleep(10 * SECOND).await;
+            let copies = super::let_a_copy_get_ahead(members).await;
+            if twist == Twist::CopyHasVacatedTheVoter {
+                world.machine("y").kill();
+                sleep(5 * SECOND).await;
+            }
+            copies.machines.iter().for_each(|machine| world.machine(machine).kill());
+            members.gateway(1).create("shop").await.unwrap();
+            sleep(4 * SECOND).await;
+            world.machine("a").kill();
+            let own = world.machine("a").copy_disk();
+            world.machine("a").restore_disk(&world.machine("x").copy_disk());
+            if twist == Twist::VoterRestarts {
+                members.start(1, false);
+            }
+            for seat in [2, 0] {
+                members.start(seat, false);
+                sleep(3 * SECOND).await;
+            }
+            if twist == Twist::VoterIsCutOff {
+                members.part(&[&["a", "c"], &["b"]]);
+                sleep(10 * SECOND).await;
+                world.heal();
+            }
+            members.assert_shop_is_never_denied().await;
+
+            world.machine("a").restore_disk(&own);
+            members.start(0, false);
+            members.await_serving("with the right disk").await;
+            assert_eq!(members.gateway(2).sees("shop").await, Ok(true));
+        });
+    }
+}
