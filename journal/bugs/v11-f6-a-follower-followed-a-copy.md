@@ -14,5 +14,6 @@ The members' tokens cannot tell a copy, since the original draws new ones at eac
 **What it costs.** The followers of a cluster that moves all at once wait for its operator, and then load anew. Their `reason` says so. No wait could replace that, since the original may be down for as long.
 
 **What failed.** At first such a cluster began a new stream at once. That left a gap in the backup of every cluster that had only moved, as the test of clones showed.
+A second independent test then lost a source that had moved. A forced promotion took the marked log for a gap, and left out what it had. It now waits, since either choice could be wrong: `forced_promotion_leaves_out_what_a_moved_source_has_saved.py`.
 
 **What is left.** A copy with the very same addresses, on another network, that reaches the bucket first. Nothing tells it from the original.

@@ -314,6 +314,7 @@ impl Opened {
         following: &Following,
     ) -> Result<Option<Stage<Progress>>> {
         self.tail.seek(&progress.beacon.stream, progress.after);
+        self.note_earlier_fence(step, progress).await?;
         match progress.phase {
             _ if following.order == FollowerOrder::Force && !progress.has_forced => {
                 self.claim_by_force(step, progress).await?

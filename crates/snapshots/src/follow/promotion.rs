@@ -105,10 +105,18 @@ impl Opened {
         Ok(match last.successor {
             _ if !last.is_last => false,
             Some(successor) => !is_own(step, progress, successor),
-            None if progress.has_last => progress.has_rival,
+            None if progress.has_last && progress.has_rival => true,
             // A fence that names nobody is another's if it has come before this one's claim.
             None => !progress.has_claimed && !self.has_own_claim(step, progress).await?,
         })
+    }
+
+    /// The cursor of release 0.10 does not say whose fence it has seen, and the next segment may come after the claim.
+    pub(super) async fn note_earlier_fence(&self, step: &Step, progress: &mut Progress) -> Result<()> {
+        if progress.has_last && !progress.has_claimed && !progress.has_rival {
+            progress.has_rival = !self.has_own_claim(step, progress).await?;
+        }
+        Ok(())
     }
 
     async fn has_own_claim(&self, step: &Step, progress: &Progress) -> Result<bool> {

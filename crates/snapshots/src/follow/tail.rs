@@ -2,7 +2,7 @@
 
 use super::home::ADVICE;
 use crate::format::*;
-use crate::store::{Store, is_damage};
+use crate::store::{Store, Streams, fault, is_damage};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
 use std::collections::VecDeque;
@@ -108,16 +108,38 @@ impl Tail {
             Outlook::More
         } else if let Some(beacon) = beacon.filter(|it| it.epoch > end.max(loaded)) {
             Outlook::Snapshot(beacon)
+        } else if let Some(stream) = self.sequel_in_doubt(&beyond).await? {
+            // To take it could give a copy's writes, and to leave it could lose the source's.
+            let reason = format!(
+                "has a log after epoch {end}, in [log/{stream}], that may be a copy's. {ADVICE}. If that is lost, restore the last \
+                 epoch into a new cluster. If the log is a copy's, remove its files from that epoch on"
+            );
+            return Err(fault(&self.store.name, reason));
         } else if beyond.contains_key(&self.stream) {
             let path = segment_path(&self.stream, end);
             Outlook::Gap(format!("[{path}] is missing or damaged, so it waits for the source's next snapshot"))
         } else if !beyond.is_empty() {
             Outlook::Gap(format!(
-                "the log ends at epoch {end}, and begins anew, so it waits for the source's next snapshot. {ADVICE}"
+                "the log ends at epoch {end}, and begins anew, so it waits for the source's next snapshot"
             ))
         } else {
             Outlook::End
         })
+    }
+
+    /// A stream that goes on from its end or later, and was last written by a cluster that may be a copy of the source.
+    async fn sequel_in_doubt<'a>(&self, beyond: &'a Streams) -> Result<Option<&'a String>> {
+        for (stream, segments) in beyond.iter().filter(|(_, segments)| segments.first() >= Some(&self.end())) {
+            // The very last may be damaged.
+            for &after in segments.iter().rev() {
+                match self.store.sound_segment(stream, after).await? {
+                    Some(last) if last.is_in_doubt => return Ok(Some(stream)),
+                    Some(_) => break,
+                    None => {}
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn has_next(&mut self) -> Result<bool> {
