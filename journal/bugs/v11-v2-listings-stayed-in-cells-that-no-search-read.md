@@ -28,6 +28,6 @@ This is `vector-bench --listings 400000 --by-category model`, with made-up vecto
 A load costs nothing more. The strays stay where they are, so a query that is only near one may still miss it.
 
 The new test showed a second cause, in a tight cluster of long vectors: the loose bounds of the first cell took all 4,096 comparisons. An independent test of the fix showed a third, in vectors far from the origin, whose codes tell nothing.
-So a search that reaches that limit goes through each of those cells by itself, down to the bound that the query would have there. Its time then grows with the size of such a lump.
+So a search that reaches that limit goes through each of those cells by itself, down to the bound that the query would have there. So does one that has ended above that bound, as it can where a code is too coarse for its bound to hold. Its time then grows with the size of such a lump.
 
 The tests are in `api/own_vectors.rs` and `vectors/src/tests/growth.rs`. The twin of the simulated tests has the new cells, but its indexes are too small for that limit.

@@ -10,6 +10,8 @@ use std::ops::Range;
 struct Catalogue {
     dimension: usize,
     in_a_category: usize,
+    /// It is added to every value.
+    offset: u64,
     /// How many nested vectors a listing has. Without this it has one of its own.
     pictures: Option<fn(usize) -> usize>,
 }
@@ -18,7 +20,8 @@ impl Catalogue {
     fn vector(&self, id: usize, picture: usize) -> Vec<u64> {
         let digit =
             |seed: [usize; 3]| epochal_model::Filing::hash_of(seed.map(usize::to_le_bytes).as_flattened()) % 100;
-        let value = |place| digit([id / self.in_a_category, usize::MAX, place]) * 2 + digit([id, picture, place]);
+        let value =
+            |place| self.offset + digit([id / self.in_a_category, usize::MAX, place]) * 2 + digit([id, picture, place]);
         (0..self.dimension).map(value).collect()
     }
 
@@ -90,7 +93,7 @@ fn state(client: &Client) -> Value {
 #[test]
 fn they_do_while_one_category_after_another_is_loaded() {
     for (in_a_category, pictures) in [(15_000, None), (6000, Some((|_| 2) as fn(usize) -> usize))] {
-        let (server, catalogue) = (Server::start(), Catalogue { dimension: 8, in_a_category, pictures });
+        let (server, catalogue) = (Server::start(), Catalogue { offset: 0, dimension: 8, in_a_category, pictures });
         let client = server.client();
         catalogue.create(&client);
         for category in 0..3 {
@@ -109,7 +112,7 @@ fn uneven(id: usize) -> usize {
 fn they_do_however_many_a_listing_has() {
     for dimension in [16, 256] {
         let (server, catalogue) =
-            (Server::start(), Catalogue { dimension, in_a_category: 5000, pictures: Some(uneven) });
+            (Server::start(), Catalogue { offset: 0, dimension, in_a_category: 5000, pictures: Some(uneven) });
         let client = server.client();
         catalogue.create(&client);
         catalogue.load(&client, 0..5000);
@@ -121,7 +124,7 @@ fn they_do_however_many_a_listing_has() {
 #[test]
 fn those_that_were_filed_before_the_upgrade_come_to_do_so() {
     for listings in [2000, 5000] {
-        let catalogue = Catalogue { dimension: 16, in_a_category: listings, pictures: Some(uneven) };
+        let catalogue = Catalogue { offset: 0, dimension: 16, in_a_category: listings, pictures: Some(uneven) };
         let mut server = Server::start_at(ClusterVersion::V10);
         let client = server.client();
         catalogue.create(&client);
@@ -132,5 +135,18 @@ fn those_that_were_filed_before_the_upgrade_come_to_do_so() {
         catalogue.load(&client, 1..2);
         wait_until("they have settled again", || state(&client)["backlog"] == 0);
         assert_eq!(catalogue.missed(&client, 0..listings, &pin(&client)), [0]);
+    }
+}
+
+#[test]
+fn they_do_if_their_codes_cannot_tell_them_apart() {
+    for (dimension, pictures) in [(40, None), (256, Some((|_| 2) as fn(usize) -> usize))] {
+        let (server, catalogue) =
+            (Server::start(), Catalogue { offset: 20_000, dimension, in_a_category: 6000, pictures });
+        let client = server.client();
+        catalogue.create(&client);
+        catalogue.load(&client, 0..6000);
+        wait_until("the cells have settled", || state(&client)["backlog"] == 0);
+        assert_eq!(catalogue.missed(&client, 0..6000, &pin(&client)), [0]);
     }
 }

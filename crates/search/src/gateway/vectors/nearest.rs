@@ -10,7 +10,8 @@
 //!    there are none, or [`MAX_COMPARED`] have been.
 //! 5. If that limit has cut it short, so are the best of each of the query's [homes](epochal_vectors::Rings::with_homes). The bounds
 //!    of a cell whose centre is far, or of the first, are loose, and would otherwise crowd out nearer vectors with tight ones.
-//!    They go on at least down to the bound that the query itself would have there, however many that takes.
+//!    They go on at least down to the bound that the query itself would have there, however many that takes. They do so
+//!    too if step 4 has ended above that bound.
 //!
 //! So vectors that their codes tell apart badly take more work, and are found all the same. No estimate of a list's length and no
 //! [limit](crate::Limits) has a say, since gateways could differ in those.
@@ -74,6 +75,12 @@ impl Neighbours<'_> {
         Ok(())
     }
 
+    /// Whether all k score as a vector that equals it would.
+    fn are_as_near_as_the_query(&self) -> bool {
+        let Target { space, vector, .. } = &**self.target;
+        self.best.get(self.k - 1).is_some_and(|last| last.score >= space.score(space.closeness(vector, vector)))
+    }
+
     /// Whether the bound that a hit is sorted by leaves it a chance.
     fn may_admit(&self, hit: &Hit) -> bool {
         self.best.get(self.k - 1).is_none_or(|last| self.target.space.score(bound_of(hit)) > last.score)
@@ -134,15 +141,14 @@ impl<G: Groups> Searcher<'_, G> {
         home: &Home,
         neighbours: &mut Neighbours<'_>,
     ) -> Result<(), Error> {
-        let Target { space, vector, .. } = &**neighbours.target;
-        let (own_score, mut last, mut size) = (space.score(space.closeness(vector, vector)), None, COMPARED_AT_HOME);
+        let (mut last, mut size) = (None, COMPARED_AT_HOME);
         loop {
             let mut page = candidates.at_home(self, home, (last.as_ref(), size)).await?;
-            page.retain(|it| neighbours.may_admit(it));
+            page.retain(|it| neighbours.may_admit(it) || bound_of(it) >= home.own_bound);
             self.groups.account().charge(MEMORY_FOR_A_SEEN * page.len())?;
             neighbours.compare(self.groups, &page).await?;
             // Otherwise a search for a vector that very many documents have would compare them all.
-            let has_enough = neighbours.best.get(neighbours.k - 1).is_some_and(|it| it.score >= own_score);
+            let has_enough = neighbours.are_as_near_as_the_query();
             last = page.get(size - 1).filter(|it| bound_of(it) >= home.own_bound && !has_enough).cloned();
             if last.is_none() {
                 return Ok(());
@@ -187,8 +193,11 @@ impl<G: Groups> Searcher<'_, G> {
             let batch = &candidates.hits[neighbours.compared..end.min(candidates.hits.len())];
             neighbours.compare(self.groups, &batch[..batch.partition_point(|it| neighbours.may_admit(it))]).await?;
         }
-        if neighbours.compared >= most && !candidates.are_few {
-            for home in candidates.homes(codebook) {
+        let (next, is_cut_short) =
+            (candidates.hits.get(neighbours.compared).map(bound_of), neighbours.compared >= most);
+        for home in if next.is_some() { candidates.homes(codebook) } else { Vec::new() } {
+            // A code may be too coarse even for its bound to hold.
+            if is_cut_short || next >= Some(home.own_bound) && !neighbours.are_as_near_as_the_query() {
                 self.compare_at_home(&candidates, &home, &mut neighbours).await?;
             }
         }
