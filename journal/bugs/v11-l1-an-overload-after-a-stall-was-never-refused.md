@@ -23,3 +23,7 @@ In one run of the script on six cores, 880 to 990 bulks a second were acknowledg
 
 A write that would only just have been acknowledged can be refused: one with less than 100 ms or a sixteenth of its `timeout` left, or less than 1.25 times what the slower epochs have lately taken.
 What was let in during the stall still takes one `timeout` to clear, and some of it gets a 500. The margin needs cluster version 11, and the rest does not.
+
+## What is left
+
+Writes that pile up while no epoch at all gets through are taken for a stall, and are not refused. Reads that are refused take the same share of writes with them, but a load of writes alone has no such brake.

@@ -1,7 +1,6 @@
 //! However an overload comes about, writes go on being acknowledged, and few are applied for clients that were told to give up.
 //!
-//! Work takes no simulated time. But while epochs are queuing, each takes only so many writes, so replicas that are far away give a
-//! cluster a capacity.
+//! Work takes no simulated time. So the replicas are put further away for each request in hand, which gives a cluster a capacity.
 
 use epochal_gateway::{Gateway, ReadOptions, Reader, Work};
 use epochal_model::{Action, ErrorKind, Expect, Schema, SourceFilter, Write};
@@ -13,6 +12,8 @@ use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// With much more, connections would be dropped as silent.
+const MAX_DELAY: Duration = Duration::from_millis(1100);
 
 /// By the second in which each came.
 struct Answers(Vec<(u64, Result<(), ErrorKind>)>);
@@ -34,13 +35,14 @@ impl Answers {
 #[derive(Clone, Copy)]
 enum Request {
     Read,
-    Bulk { items: usize, timeout: Duration },
+    /// With its timeout.
+    Edit(Duration),
 }
 
 impl Request {
     async fn put_to(self, gateway: Gateway) -> Result<(), ErrorKind> {
         let answer = async {
-            let Request::Bulk { items, timeout } = self else {
+            let Request::Edit(timeout) = self else {
                 gateway.admit(Work::Read)?;
                 let get = async |it: Reader| it.get(&*it.index("shop")?, &["1".into()], &SourceFilter::All).await;
                 let options = ReadOptions { min_epoch: None, pin: None, timeout: DEFAULT_TIMEOUT };
@@ -49,7 +51,7 @@ impl Request {
             gateway.admit_within(Work::Write, timeout)?;
             let delete =
                 Write { expect: Expect::Index, action: Action::Delete, ..Write::reissue("shop", "1".to_string()) };
-            gateway.write(vec![delete; items], None, timeout).await.map(drop)
+            gateway.write(vec![delete], None, timeout).await.map(drop)
         };
         answer.await.map_err(|error| error.kind)
     }
@@ -77,29 +79,36 @@ fn play(zone: &str, story: impl AsyncFnOnce(&Cluster, &[usize])) {
     });
 }
 
-const GROUPS_DELAY: Duration = Duration::from_millis(250);
-const OFFERED: u32 = 400;
+/// For some seconds, each request in hand adds so much to the delay of some nodes.
+async fn crowd(cluster: &Cluster, nodes: &[usize], in_hand: &Cell<u32>, for_each: Duration, seconds: u32) {
+    for _ in 0..10 * seconds {
+        cluster.hold(nodes, &[SlowNetwork((for_each * in_hand.get()).min(MAX_DELAY))], SECOND / 10).await;
+    }
+}
+
+/// With this delay for each, a cluster can do some 220 edits a second.
+const FOR_AN_EDIT: Duration = Duration::from_nanos(833_333);
+const OFFERED: u32 = 600;
 
 #[test]
 fn an_overload_that_begins_in_a_stall_is_refused_once_epochs_come_again() {
     play("g cd t", async |cluster, groups| {
-        let slow = cluster.impose(groups, &[SlowNetwork(GROUPS_DELAY)]);
-        let (bulk, in_hand) = (Request::Bulk { items: 100, timeout: DEFAULT_TIMEOUT }, Cell::new(0));
+        let (edit, in_hand) = (Request::Edit(DEFAULT_TIMEOUT), &Cell::new(0));
         let stall = cluster.hold(&groups[1..], &[Frozen], 6 * SECOND);
-        let [good, unknown] = join(offer(cluster, bulk, OFFERED, 24, &in_hand), stall).await.0.good_and_unknown(16..24);
-        assert!(good > 50 && unknown == 0);
-        cluster.lift(slow);
+        let crowd = crowd(cluster, groups, in_hand, FOR_AN_EDIT, 30);
+        let [good, unknown] =
+            join3(offer(cluster, edit, OFFERED, 30, in_hand), stall, crowd).await.0.good_and_unknown(22..30);
+        assert!(good > 100 && unknown == 0);
     });
 }
 
 #[test]
 fn so_is_one_of_writes_that_time_out_before_their_backlog_has_stood_for_long() {
     play("g cd t", async |cluster, groups| {
-        let slow = cluster.impose(groups, &[SlowNetwork(GROUPS_DELAY)]);
-        let bulk = Request::Bulk { items: 100, timeout: 2 * SECOND };
-        let [good, unknown] = offer(cluster, bulk, OFFERED, 16, &Cell::new(0)).await.good_and_unknown(8..16);
-        assert!(good > 50 && unknown < good / 10);
-        cluster.lift(slow);
+        let (edit, in_hand) = (Request::Edit(SECOND), &Cell::new(0));
+        let crowd = crowd(cluster, groups, in_hand, FOR_AN_EDIT, 12);
+        let [good, unknown] = join(offer(cluster, edit, OFFERED, 12, in_hand), crowd).await.0.good_and_unknown(6..12);
+        assert!(good > 100 && unknown < good / 10);
     });
 }
 
@@ -108,12 +117,8 @@ fn so_is_one_of_writes_that_time_out_before_their_backlog_has_stood_for_long() {
 fn many_gateways_together_let_in_no_more_than_leaves_room_for_epochs() {
     play("g g g g g g g g g g g g cd t", async |cluster, _| {
         let (reads, replicas) = (Cell::new(0), cluster.shape.having(|roles| roles.terms || roles.documents));
-        let crowd = async {
-            for _ in 0..300 {
-                cluster.hold(&replicas, &[SlowNetwork(SECOND * reads.get().min(1500) / 2000)], SECOND / 10).await;
-            }
-        };
-        let (edit, writes) = (Request::Bulk { items: 1, timeout: DEFAULT_TIMEOUT }, Cell::new(0));
+        let crowd = crowd(cluster, &replicas, &reads, SECOND / 2000, 30);
+        let (edit, writes) = (Request::Edit(DEFAULT_TIMEOUT), Cell::new(0));
         let (reads, writes, ()) =
             join3(offer(cluster, Request::Read, 1000, 30, &reads), offer(cluster, edit, 100, 30, &writes), crowd).await;
         let ([reads, _], [good, unknown]) = (reads.good_and_unknown(18..30), writes.good_and_unknown(18..30));
