@@ -21,16 +21,17 @@ The leader takes no copy that does not name its clock, so a gateway whose roster
 | A new leader | It turns the first copy away with its reading, and the next is sent at once. |
 | A gateway that drains | No small copy lives for over 5 s, and `Gateway::end_proposals` says when all are dead. |
 | Instalments and changes of definitions | They are proposals like any other, and a bulk is answered only after all of its instalments. |
+| A later change that chooses its indexes by a read, as `_settings`, `_block`, `_close` and a deletion by a pattern do | It first has an empty proposal confirmed, so it sees what is sealed. An independent test of the fix found this path. |
 
 ## The tests
 
 `testing/spec/src/lifetimes.rs` has the model. Every simulated run is now checked for the order (`testing/sim/src/check/order.rs`), and the stories of `unknown_outcomes` lead there.
-The script is `write_that_a_read_denied_undoes_a_later_one.py`.
+The scripts are `write_that_a_read_denied_undoes_a_later_one.py` and `change_of_unknown_outcome_overtakes_a_later_change_by_name.py`.
 
 ## What it costs
 
 A proposal has some 50 bytes more, and up to five for each request. The first write of a gateway after an election, or after four idle minutes, can take one more round trip to the leader.
-A request has 2% less of its time in which to be sealed. Three formats changed: the request to the leader, its reply, and `Batch`.
+A change that chooses its indexes takes one more epoch. A request has 2% less of its time in which to be sealed. Three formats changed: the request to the leader, its reply, and `Batch`.
 
 ## What was not chosen
 

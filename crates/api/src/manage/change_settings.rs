@@ -51,10 +51,9 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let terms = request.terms()?;
     request.body.clear();
 
-    let chosen = indexes::read_as(&mut request, expression, names::Selection::changing, |_, index| {
-        (index.id, index.shards, index.name.clone())
-    })
-    .await?;
+    let chosen =
+        indexes::choose_to_change(&mut request, expression, |_, index| (index.id, index.shards, index.name.clone()))
+            .await?;
     let (epoch, chosen) = (chosen.epoch, chosen.value);
     let chosen = chosen.and_then(|chosen| {
         let unchanged = |(id, own, name)| shards.is_none_or(|asked| asked == own).then_some((id, name));

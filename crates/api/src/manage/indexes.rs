@@ -248,6 +248,7 @@ async fn delete_several(
         }
         Ok(Vec::from_iter(indexes.iter().map(|index| AliasChange::DeleteIndex(index.name.clone()))))
     };
+    request.gateway.await_earlier_changes(request.deadline.left()).await?;
     let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
     match request.read(options, |reader| std::future::ready(own_fault(choose(&reader)))).await?.value {
         // It is proposed even if it has nothing to delete, so that a retry under its key spares what is made meanwhile.
@@ -355,8 +356,7 @@ async fn set_closed(mut request: Request<'_>, expression: &str, is_closed: bool)
     request.take_active_shards()?;
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     let terms = request.terms()?;
-    let chosen =
-        read_as(&mut request, Some(expression), Selection::changing, |_, index| (index.id, index.name.clone()));
+    let chosen = choose_to_change(&mut request, Some(expression), |_, index| (index.id, index.name.clone()));
     let chosen = chosen.await?;
     let settings = [(Schema::CLOSED.into(), is_closed.then(|| "true".into()))].into();
     let change = SettingsChange { settings, preserves_existing: false, chosen_at: Since(Some(chosen.epoch)) };
@@ -407,6 +407,16 @@ pub async fn read<T: Send>(
     look: impl Fn(&Reader, &Arc<Index>) -> T + Sync,
 ) -> Result<Read<Result<Vec<T>>>> {
     read_as(request, expression, Selection::sparing_closed, look).await
+}
+
+/// The same for those that a request is about to change, after all earlier changes.
+pub(super) async fn choose_to_change<T: Send>(
+    request: &mut Request<'_>,
+    expression: Option<&str>,
+    look: impl Fn(&Reader, &Arc<Index>) -> T + Sync,
+) -> Result<Read<Result<Vec<T>>>> {
+    request.gateway.await_earlier_changes(request.deadline.left()).await?;
+    read_as(request, expression, Selection::changing, look).await
 }
 
 /// The same, but `adjust` says how the expression is read.

@@ -225,6 +225,7 @@ pub async fn delete(mut request: Request<'_>, kind: TemplateKind, names: &str) -
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
     names::refuse_exclusions(names::patterns(names))?;
+    request.gateway.await_earlier_changes(request.deadline.left()).await?;
     let all = request.gateway.templates(request.deadline.left()).await?;
     let found = Vec::from_iter(fitting(&request, kind, names, all)?.iter().map(|template| template.name.clone()));
     let (key, time) = (request.key_of_whole()?, request.deadline.left());

@@ -229,6 +229,15 @@ impl Gateway {
         self.change(Intent::DeleteTemplates(kind, names), key, timeout).await
     }
 
+    /// For a change that chooses by a read what it is to change. Waits until every earlier change is visible, or never will be.
+    /// One that was answered with an unknown outcome may be sealed, and would otherwise take effect as if it had come later.
+    pub async fn await_earlier_changes(&self, timeout: Duration) -> Result<(), Error> {
+        match self.0.decide(Intent::Nothing, deadline(timeout)).await {
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(not_sealed()),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Fails a change for what the catalog now holds, unless an earlier copy of it has had another outcome.
     pub async fn refuse(&self, error: Error, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
         let outcome = self.change(Intent::Refuse(error.clone()), key, timeout).await;
