@@ -18,8 +18,9 @@ To number claims above any clock from the first start would also have cured it. 
 
 An independent test of this fix found that a member held its own ballot against its file of tenures, which 0.9 leaves stale. So the second try of an upgrade unseated all members (`second_try_of_an_upgrade_unseats_all_members.py`). Its own ballot is now believed.
 
+That test also found the mirror of the bug (`fast_clock_before_going_back_splits_the_cluster.py`): the fast claim is this build's, and is forgotten by going back to 0.9, which does not read that file. So the rule now goes both ways.
+
 ## What it costs, and what is left
 
-If a member goes back to 0.9 while another restarts or is away, they may recover once more.
+If a member is upgraded from 0.9, or goes back to it, while another restarts or is away, they may recover once more.
 One claim of 0.9 in 1,024 looks synced by chance, and nine if a fork has taken it away. And the member that meets the replaced machine must run this release: 0.9 and 0.10 take the list.
-The same test found the mirror of it, which is open: a member claims by a fast clock with this build, on a full disk, and then goes back to 0.9, which does not read the file of tenures.

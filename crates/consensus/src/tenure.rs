@@ -47,12 +47,13 @@ impl Tenures {
         self.0.into_iter().zip(earlier.0).all(|(it, earlier)| it == earlier || it.number > earlier.number)
     }
 
-    /// Whether a list that seems later may have a claim that was forgotten before its member was upgraded, and numbered by a fast clock.
-    /// A member that has gone back to the old build looks the same, so this goes only for a list that has other news too.
+    /// Whether a list that seems later may have a claim that a fast clock numbered, and that was forgotten as its member changed builds.
+    /// A member that has only been upgraded, or has gone back, looks the same. So this goes only for a list that has other news too.
     fn is_suspect(self, earlier: Tenures) -> bool {
         let news = || self.0.into_iter().zip(earlier.0).filter(|(it, earlier)| it != earlier);
-        let was_synced = |it: Tenure| it.number > 0 && !it.is_by_the_clock();
-        news().count() > 1 && news().any(|(it, earlier)| it.is_by_the_clock() && was_synced(earlier))
+        let is_of_another_build =
+            |(it, earlier): (Tenure, Tenure)| earlier.number > 0 && it.is_by_the_clock() != earlier.is_by_the_clock();
+        news().count() > 1 && news().any(is_of_another_build)
     }
 
     fn merge(self, other: Tenures) -> Tenures {
@@ -163,6 +164,14 @@ mod tests {
             peer.learn(1, told);
             assert!(peer.known.follows(told) && peer.known.0[2] != told.0[2] && peer.own.is_some());
         }
+    }
+
+    #[test]
+    fn nor_does_one_that_was_forgotten_by_going_back_to_that_build() {
+        let list = |numbers: [u64; 3]| Tenures(numbers.map(|number| Tenure { number, nonce: 2 }));
+        let mut peer = Holders { known: list([1500, STRIDE, STRIDE]), own: None };
+        peer.learn(1, list([9 * STRIDE, STRIDE, 2 * STRIDE]));
+        assert_eq!(peer.known.0.map(|it| it.nonce), [Tenure::NOBODY.nonce, 2, Tenure::NOBODY.nonce]);
     }
 
     #[test]

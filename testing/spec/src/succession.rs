@@ -30,8 +30,16 @@ enum Safeguard {
     OwnWordCounts,
     /// `Holders::grant`: a fence tells nothing unless its list follows from the member's.
     LateFencesTellNothing,
-    /// `Tenures::is_suspect`: a claim of release 0.9 is not taken for later than a synced one, if its list has other news too.
+    /// `Tenures::is_suspect`: a claim is not taken for later than one of the other build, if its list has other news too.
     OldClaimsAreSuspect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    /// Release 0.9 saves no claim.
+    Upgrade,
+    /// Nor does it read those that were saved.
+    GoingBack,
 }
 
 #[derive(Debug)]
@@ -41,8 +49,8 @@ struct Succession {
     absent: usize,
     /// The processes whose disks take claims, but fail whenever they answer a peer. They may forget what they have granted.
     failing: &'static [usize],
-    /// Whether member 0 makes its first claim as release 0.9 does with a fast clock: far ahead, and without saving it.
-    is_upgraded: bool,
+    /// Member 0 may make its first claim with a fast clock, and forget it as it changes builds.
+    change: Option<Change>,
     max_restarts: u8,
     max_claims: u8,
 }
@@ -75,7 +83,7 @@ enum Seating {
 const CALLS: u8 = 4;
 /// As in `Holders::claim`. It is a margin: no history of up to five claims needs it.
 const STRIDE: u8 = 16;
-const FAST_CLOCK: u8 = 6 * STRIDE + STRIDE / 2;
+const FAST_CLOCK: u8 = 6 * STRIDE;
 const USUAL_FORKS: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -138,7 +146,7 @@ fn is_suspect(later: Tenures, earlier: Tenures) -> bool {
     let is_by_the_clock = |it: Tenure| it.number % STRIDE > if it.nonce == 0 { USUAL_FORKS } else { 0 };
     let news = || later.into_iter().zip(earlier).filter(|(it, earlier)| it != earlier);
     news().count() > 1
-        && news().any(|(it, earlier)| is_by_the_clock(it) && earlier.number > 0 && !is_by_the_clock(earlier))
+        && news().any(|(it, earlier)| earlier.number > 0 && is_by_the_clock(it) != is_by_the_clock(earlier))
 }
 
 impl Process {
@@ -183,7 +191,7 @@ impl Succession {
             without,
             absent,
             failing: &PROCESSES,
-            is_upgraded: false,
+            change: None,
             max_restarts: bound("RESTARTS", 2),
             max_claims: bound("CLAIMS", 3),
         }
@@ -257,9 +265,14 @@ impl Succession {
             state.claims += 1;
             let it = &mut state.processes[process];
             it.known[me] = Tenure { number: (it.known[me].number + 1).next_multiple_of(STRIDE), nonce: state.claims };
-            if process == 0 && std::mem::take(&mut state.is_old_claim_to_come) {
+            let is_forgotten = process == 0 && std::mem::take(&mut state.is_old_claim_to_come);
+            if is_forgotten {
                 it.known[me].number = FAST_CLOCK;
-            } else if self.has(Safeguard::ClaimsAreSaved) {
+            }
+            if process == 0 && self.change == Some(if is_forgotten { Change::Upgrade } else { Change::GoingBack }) {
+                it.known[me].number += STRIDE / 2;
+            }
+            if !is_forgotten && self.has(Safeguard::ClaimsAreSaved) {
                 it.disk = it.known;
             }
             (it.own, it.has_one_peer) = (Some(it.known[me]), has_one_peer);
@@ -349,7 +362,7 @@ impl Model for Succession {
     fn init_states(&self) -> Vec<State> {
         let founder = Process { own: Some(Tenure::default()), calls_made: CALLS, ..Process::default() };
         let processes = [founder, founder, founder, Process::default()];
-        vec![State { processes, late_fence: None, restarts: 0, claims: 0, is_old_claim_to_come: self.is_upgraded }]
+        vec![State { processes, late_fence: None, restarts: 0, claims: 0, is_old_claim_to_come: self.change.is_some() }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -448,9 +461,9 @@ fn holds_where_grants_are_saved() {
 
 /// Member 0 restarts twice beside a vacant seat, and the old machine remembers its first claim.
 /// The search needs a fourth claim and minutes to find this history.
-fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>, is_upgraded: bool) {
+fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>, change: Option<Change>) {
     use Step::*;
-    let model = Succession { is_upgraded, max_restarts: 2, max_claims: 4, ..Succession::new(without, 1) };
+    let model = Succession { change, max_restarts: 2, max_claims: 4, ..Succession::new(without, 1) };
     let recover = |process, machine, has_one_peer, calls| vec![Recover { process, machine, has_one_peer }; calls];
     let history = [
         vec![Reseat { machine: 2 }],
@@ -476,25 +489,34 @@ fn assert_two_restarts_hide_no_fork(without: Option<Safeguard>, is_upgraded: boo
 
 #[test]
 fn two_restarts_beside_a_vacant_seat_hide_no_fork() {
-    assert_two_restarts_hide_no_fork(None, false);
-    assert_two_restarts_hide_no_fork(None, true);
+    for change in [None, Some(Change::Upgrade), Some(Change::GoingBack)] {
+        assert_two_restarts_hide_no_fork(None, change);
+    }
 }
 
 #[test]
 #[should_panic(expected = "a fork is hidden")]
 fn a_claim_that_its_own_member_forgets_hides_a_fork() {
-    assert_two_restarts_hide_no_fork(Some(Safeguard::ClaimsAreSaved), false);
+    assert_two_restarts_hide_no_fork(Some(Safeguard::ClaimsAreSaved), None);
 }
 
 #[test]
 #[should_panic(expected = "a fork is hidden")]
 fn so_does_one_that_it_forgot_before_it_was_upgraded() {
-    assert_two_restarts_hide_no_fork(Some(Safeguard::OldClaimsAreSuspect), true);
+    assert_two_restarts_hide_no_fork(Some(Safeguard::OldClaimsAreSuspect), Some(Change::Upgrade));
 }
 
 #[test]
-fn holds_for_a_member_that_is_upgraded_after_a_claim_by_a_fast_clock() {
-    assert_holds(Succession { is_upgraded: true, ..Succession::new(None, 1) }.checker().threads(4));
+#[should_panic(expected = "a fork is hidden")]
+fn and_one_that_it_forgot_by_going_back() {
+    assert_two_restarts_hide_no_fork(Some(Safeguard::OldClaimsAreSuspect), Some(Change::GoingBack));
+}
+
+#[test]
+fn holds_for_a_member_that_changes_builds_after_a_claim_by_a_fast_clock() {
+    for change in [Change::Upgrade, Change::GoingBack].map(Some) {
+        assert_holds(Succession { change, ..Succession::new(None, 1) }.checker().threads(4));
+    }
 }
 
 #[test]
