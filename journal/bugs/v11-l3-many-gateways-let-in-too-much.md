@@ -21,4 +21,5 @@ The trial of whether refusing helps (`patience.rs`) stays. It sets how many seco
 
 ## What it costs
 
-In that overload, 300 to 700 searches a second are answered, in 80 to 200 ms. Before, it was 1,000 to 1,500, in over 2 s, and no edit. The cluster takes about ten seconds to settle.
+In that overload, 300 to 700 searches a second are answered, in 80 to 200 ms. Before, it was 1,000 to 1,500, in over 2 s, and no edit. The cluster takes ten to fifteen seconds to settle, and acknowledges hardly any edit meanwhile.
+A load of 2,500 bulks a second and hardly any searches settled likewise, at over 300 a second. These are single runs on a busy machine.
