@@ -619,11 +619,13 @@ One file for each bug, as above.
 
 A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.md). The others were found while those were being fixed.
 
+- [A copy's member made a majority with one that returned](v11-a-copys-member-made-a-majority-with-a-returning-one.md)
 - [A no-break space cut a `query_string`](v11-a-no-break-space-cut-a-query-string.md)
 - [A salvage did not name the copy of a switch](v11-a-salvage-did-not-name-a-switchs-copy.md)
 - [A salvage obeyed a deletion that never happened](v11-a-salvage-obeyed-an-uncommitted-deletion.md)
 - [A salvage saved an index that had been deleted before its epoch](v11-a-salvage-saved-an-index-that-was-deleted-before.md)
 - [A unit test compared two times of day](v11-a-unit-test-compared-two-times.md)
+- [An empty member never joined beside a vacant seat](v11-an-empty-member-never-joined-beside-a-vacant-seat.md)
 - [B1: One damaged file spoiled every later epoch of a backup](v11-b1-damaged-definitions-spoiled-every-later-epoch.md)
 - [B2: A wide template of 0.9 spoiled every backup](v11-b2-a-wide-template-spoiled-every-backup.md)
 - [B3: A restored template lost its options in silence](v11-b3-a-restored-template-lost-its-options.md)
@@ -635,6 +637,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [C1: A member gave up its log for a replaced machine's](v11-c1-a-member-gave-up-its-log-for-a-replaced-machines.md)
 - [C2: A restart during an upgrade elected a second leader](v11-c2-a-restart-during-an-upgrade-elected-a-second-leader.md)
 - [C3: The member with the only whole log refused itself](v11-c3-the-only-whole-log-was-kept-out.md)
+- [Calls, and a seat, stayed with a machine that had been replaced](v11-calls-stayed-with-a-replaced-machine.md)
 - [F1: Two followers both took their source's place](v11-f1-two-followers-took-one-place.md)
 - [F2: A forced promotion left out what the repository had](v11-f2-a-forced-promotion-left-out-saved-writes.md)
 - [F3: A source that could not write to its repository was never fenced](v11-f3-a-source-that-could-not-write-was-never-fenced.md)
@@ -662,17 +665,27 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [J1: The feed said that a deleted index records no changes](v11-j1-the-feed-denied-recording-changes.md)
 - [K1: A fast clock before an upgrade split the cluster](v11-k1-a-fast-clock-before-an-upgrade-split-the-cluster.md)
 - [K5: An older disk hid a fork of tenures](v11-k5-an-older-disk-hid-a-fork-of-tenures.md)
+- [K13: A restore by time trusted one gateway's clock](v11-k13-one-gateways-clock-was-trusted.md)
 - [K16: Shingles and readings were cut short in silence](v11-k16-shingles-were-cut-short.md)
+- [K17: An unfinished synonym counted once for each completion](v11-k17-two-completions-counted-twice.md)
 - [K18: A read was answered as stale just after an outage](v11-k18-a-stale-answer-just-after-an-outage.md)
+- [K19: The retry of a keyed block named other indexes](v11-k19-a-keyed-block-named-other-indexes.md)
+- [K20: A write that failed left its new fields in the mapping](v11-k20-a-failed-write-left-its-fields.md)
+- [K21: A restored index lacked the reservation of a fill that had ended](v11-k21-a-restore-lacked-an-ended-fills-reservation.md)
+- [K23: excluded fields came back until an upgrade was finished](v11-k23-fields-came-back-before-the-upgrade.md)
+- [K24: a limited key sorted by a field that was hidden from it](v11-k24-limited-key-sorted-by-a-hidden-field.md)
+- [K26: a revoked key's task went on writing](v11-k26-revoked-keys-task-went-on.md)
 - [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)
 - [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
 - [L4: The referee blamed a late write of unknown outcome](v11-l4-the-referee-blamed-a-late-write.md)
+- [A large proposal that had ended well kept a draining gateway from answering](v11-large-proposal-switches-off-the-drain.md)
 - [`migrate` failed for a long `rebuild_after`](v11-migrate-failed-for-a-long-delay.md)
 - [`migrate` refused synonyms that the first release took](v11-migrate-refused-old-synonyms.md)
 - [`migrate` waited for a node that had been removed](v11-migrate-waited-for-a-removed-node.md)
 - [Q1: A key that ends in a dot hid its texts from phrases](v11-q1-a-key-with-a-dot-hid-its-texts.md)
+- [Q2: a script field showed a limited key what `_source` leaves out](v11-q2-script-field-showed-what-is-left-out.md)
 - [Q3: A `min_score` in a filter went by one index's statistics](v11-q3-a-min-score-in-a-filter-went-by-one-index.md)
 - [Q4: Lines of synonyms in one string were one rule](v11-q4-lines-of-synonyms-were-one-rule.md)
 - [Q5: Two synonyms with one stem counted once after a stemmer](v11-q5-one-stem-counted-once-after-a-stemmer.md)
@@ -681,11 +694,37 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [Q8: A star after a typo's distance was dropped](v11-q8-a-star-after-a-distance-was-dropped.md)
 - [Q9: A search of all fields left out indexed prefixes](v11-q9-all-fields-left-out-indexed-prefixes.md)
 - [Q13: A synonym with a spare comma had its index refused](v11-q13-a-spare-comma-refused-an-index.md)
+- [R1: A planned restart had long writes applied twice](v11-r1-a-restart-cut-long-writes-off.md)
 - [R2: `epochal ready` failed for every node but the seeds](v11-r2-ready-failed-for-every-node-but-the-seeds.md)
 - [R3: A draining node passed for serving](v11-r3-a-draining-node-passed-for-serving.md)
 - [R4: A SIGTERM during an election stopped everything](v11-r4-a-sigterm-during-an-election-stopped-everything.md)
 - [R5: Finishing an upgrade stopped all writes on a half-empty disk](v11-r5-the-reserve-grew-with-the-indexes.md)
 - [R7: A rolling restart left the balancer no gateway](v11-r7-a-rolling-restart-left-the-balancer-no-gateway.md)
+- [R12: A planned restart failed a waiting reader of changes](v11-r12-a-restart-failed-a-waiting-reader.md)
+- [R13: A quiet gateway stopped before its balancer had noticed](v11-r13-a-quiet-gateway-stopped-too-soon.md)
+- [R14: The balancer gave up before a request's timeout](v11-r14-the-balancer-gave-up-early.md)
+- [R15: Behind the balancer, a search outlived its client](v11-r15-the-balancer-kept-a-search.md)
+- [A compressed bulk got a 429 for ever](v11-t-a-compressed-bulk-got-a-429-for-ever.md)
+- [A steady upload used up its default timeout](v11-t-a-slow-upload-used-up-its-timeout.md)
+- [A document that was too large got a 429 for ever](v11-t-an-oversized-document-was-retried-for-ever.md)
+- [Hibernate Search rejected the index that it had made](v11-t-hibernate-rejected-its-own-index.md)
+- [Dates that Java prints were refused, or came back unreadable](v11-t-javas-dates-were-refused.md)
+- [Java's client got a 500 for a write by a query after a minute (open)](v11-t-javas-minute-ended-a-write-by-a-query.md)
+- [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
+- [V1: a script of vectors read the documents that a key's filter hides](v11-v1-vector-script-read-hidden-documents.md)
+- [V2: listings stayed in cells that no search read](v11-v2-listings-stayed-in-cells-that-no-search-read.md)
+- [V3: a new category vanished while it was refiled](v11-v3-new-category-vanished-while-refiled.md)
+- [V4: nested vectors were not found after a bulk](v11-v4-nested-vectors-were-lost-after-a-bulk.md)
+- [V5: the later pictures of a listing never found it](v11-v5-later-pictures-were-never-found.md)
+- [V6: a `hybrid` gave full marks to matches that score 0](v11-v6-hybrid-gave-full-marks-to-zeros.md)
+- [V7: a thousand vectors were not compared exactly](v11-v7-thousand-vectors-were-not-compared-exactly.md)
+- [V8: inner hits showed a picture that the `knn` had not matched](v11-v8-inner-hits-showed-a-picture-that-did-not-match.md)
+- [V9: with two nested levels, the outer inner hits were empty](v11-v9-outer-inner-hits-were-empty.md)
+- [V10: a named `knn` ignored the filter of its `hybrid`](v11-v10-named-knn-ignored-its-hybrids-filter.md)
+- [V11: `fields` gave only the last nested vector](v11-v11-fields-gave-only-the-last-vector.md)
+- [V12: a nested `knn` that was filtered by a `query_string` found nothing](v11-v12-nested-knn-with-a-query-string-found-nothing.md)
+- [V13: long vectors were retrained for ever](v11-v13-long-vectors-were-retrained-for-ever.md)
+- [V18: a script of vectors failed for a document that was no match](v11-v18-vector-script-failed-for-no-match.md)
 - [W1: The retry of a large bulk was cut elsewhere](v11-w1-a-retry-was-cut-elsewhere.md)
 - [W2: A write that was given up undid a later one](v11-w2-a-write-that-was-given-up-undid-a-later-one.md)
 - [W3: The rest of a costly bulk was left to its client](v11-w3-a-costly-bulk-was-left-to-its-client.md)

@@ -581,6 +581,7 @@ impl Client {
         let mut member = self.responsive_from(self.leader.load(Relaxed));
         // The last moment at which an attempt so far may be sealed.
         let mut seal_by = Instant::now();
+        let mut large_copies = Vec::new();
         for attempt in 0.. {
             let (hedge, retry) = if attempt < EAGER_ATTEMPTS { (HEDGE, RETRY) } else { (CALM_RETRY, CALM_RETRY) };
             let (hedge, retry) = (hedge + for_size, retry + for_size / 4);
@@ -591,6 +592,7 @@ impl Client {
                 seal_by = seal_by.max(allowed.seal_by);
                 let begin = || self.lifetimes.lock().begin(&allowed, large.is_some(), now);
                 request.lifetime = Since(is_proposal.then(begin).flatten());
+                large_copies.extend((is_proposal && large.is_some()).then_some(allowed.seal_by));
                 calls.push(send(&self.rpc, &self.members[member], &request));
             }
             let last = bound(if is_alive { allowed.seal_by } else { allowed.deadline });
@@ -611,10 +613,19 @@ impl Client {
                 match reply.map(|reply| reply.answer) {
                     Ok(Answer::Unknown) | Err(rpc::Error::Lost(_)) => lost = true,
                     Ok(Answer::PutOff(wait)) if fate(calls.len(), lost) == Unanswered::NeverSealed => {
+                        self.settle(&large_copies);
                         return Err(Unanswered::PutOff(wait));
                     }
                     Ok(Answer::NotTaken | Answer::PutOff(_)) | Err(_) => {}
-                    Ok(answer) => return Ok((answer, fate(calls.len(), lost))),
+                    Ok(answer) => {
+                        // That one copy has expired says nothing of the others.
+                        let of_others = fate(calls.len(), lost);
+                        if of_others == Unanswered::NeverSealed || !matches!(answer, Answer::Verdict(Verdict::Expired))
+                        {
+                            self.settle(&large_copies);
+                        }
+                        return Ok((answer, of_others));
+                    }
                 }
                 next_attempt = next_attempt.min(Instant::now() + retry);
             }
@@ -636,6 +647,12 @@ impl Client {
             member = self.responsive_from(next_member);
         }
         Err(fate(calls.len(), lost))
+    }
+
+    fn settle(&self, large_copies: &[Instant]) {
+        if !large_copies.is_empty() {
+            self.lifetimes.lock().settle(large_copies);
+        }
     }
 
     fn responsive_from(&self, first: usize) -> usize {

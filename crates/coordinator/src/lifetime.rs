@@ -64,9 +64,11 @@ impl Allowed {
 pub(crate) struct Lifetimes {
     /// Each with when it arrived. The clock that was last heard of comes first.
     readings: Vec<(Reading, Instant)>,
-    /// Every copy so far is dead by then.
+    /// Every small copy so far is dead by then.
     latest_end: Option<Instant>,
-    /// So is every copy to come.
+    /// The [`Allowed::seal_by`] of each large copy, which may be far off, until its proposal is [settled](Self::settle).
+    large: Vec<Instant>,
+    /// Every copy is dead by then, those to come included.
     last_call: Option<Instant>,
 }
 
@@ -85,7 +87,12 @@ impl Lifetimes {
     /// That of a copy which is about to be sent. `None` until some member has given a reading, as none does before version 11.
     pub fn begin(&mut self, allowed: &Allowed, is_large: bool, now: Instant) -> Option<Lifetime> {
         let end = self.bound(if is_large { allowed.seal_by } else { allowed.seal_by.min(now + LONGEST_LIFE) });
-        self.latest_end = self.latest_end.max(Some(end));
+        if is_large {
+            self.large.retain(|&seal_by| seal_by > now);
+            self.large.push(allowed.seal_by);
+        } else {
+            self.latest_end = self.latest_end.max(Some(end));
+        }
         let millis = |end: Instant| end.saturating_duration_since(now).as_millis().try_into().unwrap_or(u32::MAX);
         let shorter = (0..).zip(&allowed.requests).filter(|&(_, &own)| own < end);
         (!self.readings.is_empty()).then(|| Lifetime {
@@ -95,6 +102,15 @@ impl Lifetimes {
         })
     }
 
+    /// Forgets the large copies of a proposal whose fate is known, so that none of them can change anything.
+    pub fn settle(&mut self, copies: &[Instant]) {
+        for copy in copies {
+            if let Some(place) = self.large.iter().position(|seal_by| seal_by == copy) {
+                self.large.swap_remove(place);
+            }
+        }
+    }
+
     /// A moment, or the [last call](Self::end_all) if that is earlier.
     pub fn bound(&self, moment: Instant) -> Instant {
         self.last_call.map_or(moment, |last_call| moment.min(last_call))
@@ -102,7 +118,7 @@ impl Lifetimes {
 
     /// Gives the moment at which all copies are dead, those to come included.
     pub fn end_all(&mut self, by: Instant) -> Instant {
-        let last_call = self.bound(by.max(self.latest_end.unwrap_or(by)));
+        let last_call = self.bound(self.large.iter().copied().chain(self.latest_end).fold(by, Instant::max));
         *self.last_call.insert(last_call)
     }
 }
@@ -171,6 +187,17 @@ mod tests {
         assert_eq!(lifetimes.learn(Reading { clock: LEADER, shown: 8 * SECOND }, later), Duration::ZERO);
         let lifetime = lifetimes.begin(&Allowed::until(later + SECOND), false, later).unwrap();
         assert!(lifetime.by(LEADER).unwrap().whole > 17 * SECOND);
+    }
+
+    #[test]
+    fn the_last_call_waits_for_a_large_proposal_only_until_its_fate_is_known() {
+        let began = Instant::now();
+        let mut lifetimes = having_read(Duration::ZERO, began);
+        let [settled, open] = [600, 60].map(|seconds| Allowed::until(began + seconds * SECOND));
+        lifetimes.begin(&settled, true, began);
+        lifetimes.begin(&open, true, began);
+        lifetimes.settle(&[settled.seal_by]);
+        assert_eq!(lifetimes.end_all(began + SECOND), open.seal_by);
     }
 
     #[test]
