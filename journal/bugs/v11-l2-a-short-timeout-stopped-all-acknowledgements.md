@@ -19,3 +19,4 @@ Lowering the target of the whole backlog to fit the timeouts was not chosen. One
 ## What it costs
 
 In an overload, clients with a `timeout` of under a second are refused before the others.
+About 400 bulks a second are acknowledged where none was, but in the last run, on a busy machine, 40 to 45% of the applied writes still got a 500.

@@ -18,3 +18,8 @@ Their scripts are in [testing/reproducers](../../testing/reproducers/README.md).
 | I | Importing | 10 |
 
 A number after a K names a bug that our own records had admitted.
+
+## What further tests found
+
+Three more independent tests, of the coordinator's members, of clients and of operators' tools, found 20 other bugs in the same release: 4, 9 and 7.
+Five tests then tried to break the fixes, and found 22 more: 5 in bulks and backups, 6 in vectors, searches and importing, 5 in the coordinator, 4 in followers and late writes, and 2 in planned restarts. Most were other routes to a bug that had been called fixed.
