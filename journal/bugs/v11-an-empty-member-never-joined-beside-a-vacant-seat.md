@@ -10,3 +10,4 @@ An empty disk believes a lone peer about its cluster only if that names its addr
 | `machine_that_a_member_moved_from_keeps_its_empty_successor_out.py` | The survivor had fallen back on its seed, where the member's former machine ran, and named that address. The empty member refused the probe that would have brought it back. | Such a refusal from the address in a current roster counts as an answer. |
 
 The tests are in `testing/sim/tests/addresses/leftovers.rs`. Neither fix has a cost.
+Of the first row's two changes, the answer about the stamp is the one that the story needs. It passes without the other.

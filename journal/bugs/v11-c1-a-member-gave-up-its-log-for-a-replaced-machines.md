@@ -43,6 +43,27 @@ A log that has been set aside now stays so for the whole process. Before, the ne
 - The model, and the stories of `testing/sim/tests/addresses/vetting.rs`: versions 9, 10 and 11, a missing or damaged stamp, a full disk, logs that do not overlap, and a copy's disk beside a vacant seat.
 - Every run of the simulation now asserts that no member overwrites a committed entry (`testing/sim/src/check/committed.rs`).
 
+The model holds in 8.2 million states, with one restart, two claims and four entries. Wider bounds were not run to their end.
+Each story fails on the old rule. Seed 6007710037 failed just before the fix, but any change of timing makes another run of a seed, and 6007720128 had already ceased to fail.
+
+## New seeds
+
+| Seeds | The code | Failures |
+| --- | --- | --- |
+| 6008000000 to 6008001599 | This fix | 6008000520 |
+| 6008001600 to 6008002499 | And that of [calls that stay with a replaced machine](v11-calls-stayed-with-a-replaced-machine.md) | 6008001758 |
+| 6008002500 to 6008004999 | And that of the later entry below | None |
+| 7008000000 to 7008001399 | This fix | 7008000331, and 7008000175, 402, 521, 612 and 875 |
+| 7008001400 to 7008001999 | As in the second row | None |
+| 7008002000 to 7008002199 | As in the third row | 7008002067 |
+
+None of them lost a write or answered wrongly.
+
+- 6008000520 failed before this fix too, and is cured.
+- 7008000331 was a mistake of the new check, which took the reading of a stopped member's log for a commit. That is mended.
+- The other six of that range are K34, in the copy. It was taken beside a vacant seat while another member's disk was lost, and has new addresses, so it waits for an operator. Four of the first five fail before this fix too.
+- In 6008001758 the name led to the replaced machine for so long that it held the seat. When the name led to the successor again, one member stayed connected to the old machine, and the other's gateway found no majority. That is open, though the seed no longer shows it.
+
 ## What it costs
 
 - At version 9, a copy's disk beside a vacant seat now stops the cluster until it is put right. It used to go on with the peer's log.

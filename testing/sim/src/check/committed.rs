@@ -28,3 +28,13 @@ impl CommittedLog {
         ends_of_terms.iter().filter_map(|(term, end)| Some(*self.0.get(term)?.min(end))).max().unwrap_or(0)
     }
 }
+
+#[test]
+#[should_panic(expected = "after 5, up to 9")]
+fn a_log_may_lose_its_uncommitted_end_but_nothing_more() {
+    let mut committed = CommittedLog::default();
+    [(1, 5), (2, 9)].into_iter().for_each(|(term, index)| committed.note(term, index));
+    committed.assert_kept(&[(0, 0), (1, 7)], &[(1, 5), (2, 6)]);
+    committed.assert_kept(&[(1, 5), (2, 12)], &[(2, 9)]);
+    committed.assert_kept(&[(1, 5), (2, 9)], &[(0, 0), (1, 7)]);
+}
