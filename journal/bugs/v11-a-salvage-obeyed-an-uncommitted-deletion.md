@@ -11,3 +11,5 @@
 **The test.** `salvage_obeys_a_deletion_that_never_happened.py`.
 
 **What it cost.** Such an index lacks its aliases. One that was truly deleted, and that a pin has kept for as long as the logs took to be trimmed, is saved too.
+
+**The script no longer reaches its trigger,** and ends as having gone wrong. It held just after this fix. Since the fix of F12, a gateway reads before it changes a definition, so a leader that is cut off refuses the deletion with a 503 and logs nothing. The cut would have to fall between that read and the proposal. Dropping only large packets, with a large alias in the same change, did not get the entry into the log either, for a reason that was not found.
