@@ -52,6 +52,15 @@ impl Roster {
         Ok(())
     }
 
+    /// For a look at a log that may not be committed. The cluster version decides which of its later registrations were refused.
+    /// One that this build does not serve is kept, since it tells that the log has commands of that version.
+    pub(crate) fn replay_end_of_upgrade(&mut self) {
+        let next = self.next_version().filter(|&next| self.check_all_support(next).is_ok());
+        if let Some(next) = next.filter(|_| self.cluster_version >= Supported::BUILD.oldest) {
+            self.cluster_version = next;
+        }
+    }
+
     pub(crate) fn set_cluster_version(&mut self, version: ClusterVersion) {
         tracing::debug!(version = version.0, "the cluster version is set");
         emit(Event::VersionSet(version.0));

@@ -39,7 +39,7 @@ use change_logs::Volumes;
 use epochal_compat::Since;
 use epochal_events::{Event, emit};
 use epochal_model::{
-    AliasChange, Application, Epoch, EpochHead, Era, Error, Index, IndexId, LogTime, ReplicaSet, Seq, WallTime,
+    AliasChange, Application, Epoch, EpochHead, Era, Error, Index, IndexId, LogTime, Order, ReplicaSet, Seq, WallTime,
 };
 use jobs::Jobs;
 use keys::Keys;
@@ -155,13 +155,17 @@ impl State {
         Ok(state)
     }
 
-    /// A snapshot with only the registrations and stamps after it applied, which is enough to tell the founding and the members.
+    /// A snapshot with only the registrations, stamps and upgrades after it applied, which is enough to tell the founding and the members.
     pub fn registered_by(snapshot: &[Bytes], commands: impl Iterator<Item = Command>) -> Option<State> {
         let mut state = snapshot.first().map_or(Ok(State::default()), |part| epochal_compat::decode(part)).ok()?;
         for command in commands {
             match command {
                 Command::Register(registration) => drop(state.register(registration)),
                 Command::RenewStamp(incarnation, random) => drop(state.renew_stamp(incarnation, random)),
+                Command::Change(Change::OrderFor(version, _)) if version < state.roster.version => {}
+                Command::Change(Change::Order(Order::FinishUpgrade) | Change::OrderFor(_, Order::FinishUpgrade)) => {
+                    Arc::make_mut(&mut state.roster).replay_end_of_upgrade();
+                }
                 _ => {}
             }
         }

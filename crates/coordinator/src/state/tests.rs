@@ -319,6 +319,19 @@ fn placements_and_what_settlements_leave_behind_are_bounded_in_bytes() {
 }
 
 #[test]
+fn a_look_at_a_log_refuses_the_old_build_that_registered_after_an_upgrade() {
+    let Supported { oldest, .. } = Supported::BUILD;
+    let register =
+        |node, replaces, versions| Command::Register(Registration { versions, ..registration(node, replaces) });
+    let old = Supported { oldest, newest: oldest };
+    let founding = (0..3).map(|node| register(node, 0, old));
+    let upgrade = (0..3).map(|node| register(node, 1, Supported::BUILD));
+    let going_back = [Command::Change(Change::Order(Order::FinishUpgrade)), register(0, 2, old)];
+    let state = State::registered_by(&[], founding.chain(upgrade).chain(going_back)).unwrap();
+    assert_eq!(state.incarnations, [2, 2, 2]);
+}
+
+#[test]
 fn the_cluster_version_rises_only_when_every_node_supports_the_next_and_then_none_can_go_back() {
     let mut state = cluster();
     let [now, next, later] = [0, 1, 2].map(|step| ClusterVersion(ClusterVersion::NEWEST.0 + step));
