@@ -681,6 +681,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
 - [L4: The referee blamed a late write of unknown outcome](v11-l4-the-referee-blamed-a-late-write.md)
 - [A large proposal that had ended well kept a draining gateway from answering](v11-large-proposal-switches-off-the-drain.md)
+- [A member dropped out after an old build had tried to register](v11-member-dropped-out-after-an-upgrade.md)
 - [`migrate` failed for a long `rebuild_after`](v11-migrate-failed-for-a-long-delay.md)
 - [`migrate` refused synonyms that the first release took](v11-migrate-refused-old-synonyms.md)
 - [`migrate` waited for a node that had been removed](v11-migrate-waited-for-a-removed-node.md)
@@ -713,6 +714,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [Java's client got a 500 for a write by a query after a minute (open)](v11-t-javas-minute-ended-a-write-by-a-query.md)
 - [A salvage reads nothing of a copy whose manifest is damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
 - [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
+- [Two stories had passed by their seed](v11-two-stories-that-passed-by-their-seed.md)
 - [V1: a script of vectors read the documents that a key's filter hides](v11-v1-vector-script-read-hidden-documents.md)
 - [V2: listings stayed in cells that no search read](v11-v2-listings-stayed-in-cells-that-no-search-read.md)
 - [V3: a new category vanished while it was refiled](v11-v3-new-category-vanished-while-refiled.md)

@@ -43,6 +43,8 @@ fn nodes_that_have_come_and_gone_do_not_slow_writes() {
         }
         cluster.await_status(GATEWAY, |status| status.nodes.len() == 3).await;
 
+        // The removals' own epochs can slow a lone writer for about a second.
+        sleep(3 * SECOND).await;
         let after = median_of_a_lone_writer(simulation).await;
         assert!(after < before * 3 / 2, "a write took {before:?} before, and {after:?} after");
     });
