@@ -7,8 +7,6 @@
 pub mod counting {
     /// With up to so many postings wanted, looking at each is quicker than testing a whole block.
     pub const FEW_POSTINGS: u32 = 12;
-    /// To count all of a run and take back up to so many is quicker than to pick out the others.
-    pub const MAX_TAKEN_BACK: u32 = 14;
     /// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
     pub const MAX_PICKED: u32 = 40;
     /// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.

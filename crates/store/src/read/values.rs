@@ -8,7 +8,7 @@ use super::{Numbers, Sieve};
 use crate::{BLOCK, Mask};
 use epochal_segment::column::Bounds;
 use epochal_segment::mask::{self, Masks, Verdict};
-use epochal_segment::{CONTENT_BYTES, CodeRanges, Payload, Stride, each_item};
+use epochal_segment::{CONTENT_BYTES, CodeBits, CodeRanges, Payload, Stride, each_item};
 use std::ops::{Range, RangeInclusive};
 use wide::{u8x16, u16x8};
 
@@ -226,7 +226,19 @@ impl Codes<'_> {
             });
             each(block, mask, codes)
         };
+        self.each_stored_block(wanted, each);
+    }
+
+    /// The same as they are stored. Other bytes follow them.
+    #[inline(always)]
+    pub fn each_stored_block(&self, wanted: &Masks, each: impl FnMut(usize, Mask, &[u8])) {
+        let bytes = self.stride.block_bytes();
         each_item(self.payload.file, wanted.entries(), bytes, |block| self.stride.of_block(block), each);
+    }
+
+    /// If two bytes are stored for each, those bits that are the code.
+    pub fn bits(&self) -> Option<CodeBits> {
+        (self.stride.bits > 8).then(|| self.stride.own_bits.unwrap_or(CodeBits { shift: 0, mask: u16::MAX }))
     }
 
     pub fn append(&self, wanted: &Masks, out: &mut Vec<u32>) {
