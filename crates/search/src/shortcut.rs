@@ -111,6 +111,8 @@ shortcuts! {
     FetchedAtOnce,
     /// A copy of a filter's list stands for probes. It speaks only for the seqs and the epochs that it covers.
     CopiedList,
+    /// What the same copy has said of a posting before is read from a plane. It too speaks only for what the copy covers.
+    Plane,
     /// A part of the driver is left out. The copy of a list that every match is in must cover the part's seqs, and have none of them.
     PartRuledOut,
     /// Likewise, all of a window but the few postings that such a copy has.

@@ -1,8 +1,8 @@
 //! Choosing among the postings of a block, or of a list.
 
-use crate::BLOCK;
 use crate::codec::gallop;
 use crate::rank::ones;
+use crate::{BLOCK, SUPERBLOCK};
 use std::ops::{BitAnd, BitOr, Range, Sub};
 
 /// A bit for each posting of a block.
@@ -93,6 +93,20 @@ impl Masks {
     #[inline]
     pub fn entries(&self) -> &[Entry] {
         &self.0
+    }
+
+    /// The superblocks that have any, each with its blocks.
+    #[inline]
+    pub fn by_superblock(&self) -> impl Iterator<Item = (usize, &[Entry])> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (first, number) = rest.first().map(|entry| (entry.0 as usize, entry.0 as usize / SUPERBLOCK))?;
+            // Mostly it has all of the blocks that are left in the superblock.
+            let most = &rest[..rest.len().min(SUPERBLOCK - first % SUPERBLOCK)];
+            let is_in_it = |entry: &Entry| entry.0 as usize / SUPERBLOCK == number;
+            let len = if most.last().is_some_and(is_in_it) { most.len() } else { most.partition_point(is_in_it) };
+            Some((number, rest.split_off(..len)?))
+        })
     }
 
     /// From the first of those blocks to the last.

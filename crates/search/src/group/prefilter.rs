@@ -68,6 +68,17 @@ impl<'a> Prefilter<'a> {
         Prefilter { clauses: condition.clauses().iter().map(staged).collect() }
     }
 
+    /// The same for one of the part's lists, in which some dear tests may have planes.
+    pub fn for_list(mut self, presence: &Presence, sieve: &Sieve<'a>) -> Prefilter<'a> {
+        let is_dear = |it: &Test| matches!(*it, Test::In(test) if presence.is_dear(test, sieve.part) && !presence.has_plane(test, sieve));
+        for (stage, _) in
+            self.clauses.iter_mut().filter(|(stage, test)| *stage == Stage::DearLists && !test.any(&is_dear))
+        {
+            *stage = Stage::Lists;
+        }
+        self
+    }
+
     /// For a condition that names no list, if a list has codes for all that it tests.
     pub fn of_columns(condition: &Condition, sieve: &Sieve<'a>) -> Option<Prefilter<'a>> {
         let prefilter = Prefilter::new(condition, &Presence::new(&[]), sieve.part, &mut None);

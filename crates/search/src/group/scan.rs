@@ -468,7 +468,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         let sieve = Sieve::new(part, postings, Term::field_of(term.as_bytes()));
         Source {
             list: DriverList { source: place, term, sieve, is_covering: postings.is_covering(), words },
-            prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal),
+            prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal)
+                .for_list(&self.presence, &sieve),
             liveness: Liveness::new(self.snapshot),
             places: postings.places_in(&self.pass.seqs),
             has_open: false,

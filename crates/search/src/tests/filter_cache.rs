@@ -2,6 +2,7 @@
 
 use super::cluster::Cluster;
 use super::random::field;
+use crate::shortcut::Shortcut;
 use crate::{FilterCache, Limits};
 use epochal_model::{Bool, Epoch, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
@@ -150,4 +151,73 @@ fn a_full_cache_gives_way_only_to_a_filter_that_is_used_far_more() {
         assert_eq!(last_moved("sale", 10).await, 0);
         assert_eq!(last_moved("new", 1).await, 600);
     });
+}
+
+/// Each tag's share of the documents, in hundredths.
+const SHARES: [(&str, u8); 3] = [("new", 50), ("sale", 8), ("used", 20)];
+const WORDS: [(&str, u8); 3] = [("oak", 95), ("elm", 40), ("yew", 4)];
+
+/// Tells how many of its searches read a plane.
+fn check_planes(seed: u64, cache_bytes: usize) -> usize {
+    const DOCUMENTS: usize = 7000;
+    World::run(seed, async |world| {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let fields = vec![field(0, FieldKind::Keyword, true, false), field(1, FieldKind::Text, true, false)];
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 5, 24, 100_000).await;
+        cluster.filters = FilterCache::new(cache_bytes);
+        let document = |rng: &mut fastrand::Rng| {
+            let mut drawn = |all: [(&str, u8); 3]| {
+                Vec::from_iter(all.iter().filter(|it| rng.u8(..100) < it.1).map(|it| Value::Keyword(it.0.into())))
+            };
+            vec![drawn(SHARES), drawn(WORDS)]
+        };
+        cluster.write(Vec::from_iter((0..DOCUMENTS).map(|n| (n.to_string(), Some(document(rng))))), true).await;
+        let mut by_planes = 0;
+        for round in 0..16 {
+            if round == 6 {
+                cluster.place(&Term::new(FieldId(1), b"elm"), vec![0, 1, 2]);
+            } else if round == 11 {
+                cluster.filters = FilterCache::new(cache_bytes);
+            }
+            let edits = [0, 20, 1500][rng.usize(..3)];
+            let edit = |_| (rng.usize(..DOCUMENTS).to_string(), (rng.u8(..8) > 0).then(|| document(rng)));
+            cluster.write(Vec::from_iter((0..edits).map(edit)), round % 5 == 2).await;
+            for _ in 0..24 {
+                let tags = SHARES.map(|(tag, _)| (rng.u8(..4), Query::Term(TAGS, tag.into())));
+                let [filter, must_not] =
+                    [0, 1].map(|role| tags.iter().filter(move |it| it.0 == role).map(|it| it.1.clone()));
+                let words = WORDS[rng.usize(..3)..].iter().take(rng.usize(1..3));
+                let must = words.map(|(word, _)| Query::Term(FieldId(1), word.to_string())).collect();
+                let query = Query::Bool(Bool {
+                    must,
+                    filter: filter.collect(),
+                    must_not: must_not.collect(),
+                    ..Bool::default()
+                });
+                let sort = vec![SortKey::new(if rng.bool() { SortBy::Seq } else { SortBy::Score }, true)];
+                let count_up_to = [30, u64::MAX][rng.usize(..2)];
+                let search =
+                    Search { query, sort, after: None, from: 0, size: 10, count_up_to, aggregations: Vec::new() };
+                let epoch = if rng.bool() { cluster.latest() } else { rng.choice(cluster.readable_epochs()).unwrap() };
+                // Short chunks leave a copy that ends within a list for a while.
+                let limits = Limits { short_list: 64, filter_uses: 1, chunk_postings: rng.u32(40..600), ..LIMITS };
+                by_planes +=
+                    usize::from(cluster.check(limits, epoch, &search).await.1.shortcuts.contains(&Shortcut::Plane));
+            }
+        }
+        by_planes
+    })
+}
+
+#[test]
+fn planes_say_what_their_copies_do_at_every_epoch_while_lists_are_merged() {
+    for seed in 0..2 {
+        let by_planes = check_planes(seed, 1 << 20);
+        assert!(by_planes >= 40, "only {by_planes} searches read a plane");
+    }
+}
+
+#[test]
+fn a_cache_with_little_room_for_planes_changes_no_answer() {
+    assert!(check_planes(2, 16_000) > 0);
 }

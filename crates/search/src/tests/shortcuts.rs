@@ -76,6 +76,7 @@ const NARROW: &[(Shortcut, &[&str])] = &[
     (ReissuesSkipped, &[]),
     (FacetsInTheirFilters, &[]),
     (TallyOfAStretch, &[]),
+    (Plane, &["anything"]),
 ];
 
 /// Only the searches of documents with [offers](super::offers) have these.

@@ -7,9 +7,12 @@
 //! Passes fetch the chunks beside their probes. A filter must be in frequent use to get any, and each is paid for by probes that it
 //! would have spared. Once a copy has caught up, any pass that has to probe for a newer version fetches all those that there are. So
 //! however many searches filter on a tag, a node asks its group about once an epoch.
+//!
+//! What a copy has said of a driver's postings is kept in [`planes`].
 
 mod chunk;
 mod fetch;
+mod planes;
 
 pub use chunk::{Chunk, postings_in};
 
@@ -18,9 +21,10 @@ use crate::shortcut::Shortcut;
 use crate::step::List;
 use chunk::{LINE_SPAN, Reading};
 use epochal_model::{Epoch, IndexId, Seq, Term};
-use epochal_store::{Masks, Sieve, Verdict, ones};
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use epochal_store::{BLOCK, Masks, Sieve, Verdict, ones};
+use parking_lot::{Mutex, MutexGuard};
+use planes::{CopyId, Plane, Planes, Sorted};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 /// After so many uses of any filters, the count of each is halved.
@@ -36,10 +40,14 @@ const CHUNKS_LEFT_APART: usize = 8;
 /// So many of another list's postings are looked for among a driver's, in the time that it takes to test a short list's worth of those.
 const LEADERS_PER_SHORT_LIST: usize = 128;
 
+/// This part of the memory is for planes. A node has a small part of all postings, but a copy has a bit for every version.
+const BYTES_PER_PLANE_BYTE: usize = 4;
+
 /// The copies that one node has, for all of its groups and indexes.
 pub struct FilterCache {
     max_bytes: usize,
     state: Mutex<State>,
+    planes: Arc<Planes>,
 }
 
 #[derive(Default)]
@@ -47,6 +55,7 @@ struct State {
     filters: BTreeMap<Key, Filter>,
     /// Since the counts were last halved.
     uses: u32,
+    last_id: CopyId,
 }
 
 type Key = (IndexId, Term);
@@ -55,6 +64,8 @@ type Key = (IndexId, Term);
 struct Filter {
     /// Each begins where the one before it ends, and the first at seq 0.
     chunks: Arc<[Arc<Chunk>]>,
+    /// It stays the same for as long as those only grow.
+    id: CopyId,
     bytes: usize,
     uses: u32,
     /// Candidates, since the last chunk was asked for.
@@ -68,6 +79,8 @@ pub struct CachedList {
     chunks: Arc<[Arc<Chunk>]>,
     /// How many of them were fetched at that epoch or before. A later one may lack a version that was still alive.
     usable: usize,
+    id: CopyId,
+    planes: Arc<Planes>,
 }
 
 /// The right to fetch a filter's next chunk.
@@ -80,7 +93,12 @@ pub struct Fetch {
 impl FilterCache {
     /// An empty one, which may grow to so many bytes.
     pub fn new(max_bytes: usize) -> FilterCache {
-        FilterCache { max_bytes, state: Mutex::default() }
+        let for_planes = max_bytes / BYTES_PER_PLANE_BYTE;
+        FilterCache {
+            max_bytes: max_bytes - for_planes,
+            state: Mutex::default(),
+            planes: Planes::new(for_planes).into(),
+        }
     }
 
     /// Counts a use of a list, if it is of the kind that is copied, and gives what there is of it.
@@ -92,11 +110,18 @@ impl FilterCache {
             state.uses = 0;
             state.filters.values_mut().for_each(|filter| filter.uses /= 2);
             state.filters.retain(|_, filter| filter.uses > 0);
+            let copies = BTreeSet::from_iter(state.filters.values().map(|filter| filter.id));
+            MutexGuard::unlocked(&mut state, || self.planes.tidy(|copy| copies.contains(&copy)));
         }
         let filter = state.filters.entry(key).or_default();
         filter.uses += 1;
         let usable = filter.chunks.iter().take_while(|chunk| chunk.epoch <= epoch).count();
-        (usable > 0).then(|| CachedList { chunks: filter.chunks.clone(), usable })
+        (usable > 0).then(|| CachedList {
+            chunks: filter.chunks.clone(),
+            usable,
+            id: filter.id,
+            planes: self.planes.clone(),
+        })
     }
 
     /// Is told that a pass probes for so many candidates, here or in a round with another group, and decides whether it is also to fetch some seqs below `end`.
@@ -132,20 +157,27 @@ impl FilterCache {
         assert_eq!(chunk.seqs.start, fetch.from, "the chunk is the one that was asked for");
         // The filter may have been dropped meanwhile, and have begun anew.
         let is_next = |filter: &Filter| filter.chunks.last().map_or(0, |last| last.seqs.end) == fetch.from;
-        let earlier = self.state.lock().filters.get(&fetch.key).filter(|it| is_next(it)).map(|it| it.chunks.clone());
-        let Some(earlier) = earlier else { return };
+        let earlier =
+            self.state.lock().filters.get(&fetch.key).filter(|it| is_next(it)).map(|it| (it.chunks.clone(), it.id));
+        let Some((earlier, id)) = earlier else { return };
+        let mut is_new = earlier.is_empty();
         let mut chunks = Vec::from_iter(earlier.iter().cloned().chain([Arc::new(chunk)]));
         let short = chunks.iter().rev().take_while(|chunk| chunk.postings < full / 2).count();
         if short >= MAX_SHORT_CHUNKS {
             let older = chunks.len() - short..chunks.len() - CHUNKS_LEFT_APART;
             match Chunk::joined(&chunks[older.clone()]) {
                 Some(joined) => _ = chunks.splice(older, [Arc::new(joined)]),
-                None => chunks.truncate(older.start),
+                None => {
+                    chunks.truncate(older.start);
+                    is_new = true;
+                }
             }
         }
-        if let Some(filter) = self.state.lock().filters.get_mut(&fetch.key).filter(|it| is_next(it)) {
+        let State { filters, last_id, .. } = &mut *self.state.lock();
+        if let Some(filter) = filters.get_mut(&fetch.key).filter(|it| is_next(it)) {
+            *last_id += CopyId::from(is_new);
             filter.bytes = chunks.iter().map(|chunk| chunk.bytes()).sum();
-            filter.chunks = chunks.into();
+            (filter.chunks, filter.id) = (chunks.into(), if is_new { *last_id } else { id });
         }
     }
 }
@@ -205,17 +237,56 @@ impl CachedList {
         &chunks[chunks.partition_point(|chunk| chunk.seqs.end <= seq)..]
     }
 
+    /// Whether most of another list's postings can be tested without their seqs.
+    pub fn has_plane(&self, sieve: &Sieve) -> bool {
+        self.plane(sieve).is_some_and(|plane| plane.is_mostly_made())
+    }
+
+    fn plane(&self, sieve: &Sieve) -> Option<Arc<Plane>> {
+        let postings = Some(sieve.postings.len()).filter(|&postings| postings > BLOCK)?;
+        self.planes.of(self.id, sieve.list_key()?, postings)
+    }
+
     /// Which of some postings of another list are in this one.
     pub fn test(&self, sieve: &Sieve, mut wanted: Masks) -> Verdict {
-        let chunks = self.from(sieve.part.seqs().start);
-        let Some(end) = chunks.last().map(|last| last.seqs.end) else { return Verdict::at_most(wanted) };
+        let Some(end) = self.from(sieve.part.seqs().start).last().map(|last| last.seqs.end) else {
+            return Verdict::at_most(wanted);
+        };
         Shortcut::CopiedList.note();
-        let mut newer = Masks::NONE;
+        let (mut newer, mut covered) = (Masks::NONE, sieve.postings.len());
         if end < sieve.part.seqs().end {
-            newer = wanted.clone();
-            newer.keep_places(sieve.postings.places_in(&(end..Seq::MAX)));
+            (newer, covered) = (wanted.clone(), sieve.postings.places_in(&(end..Seq::MAX)).start);
+            newer.keep_places(covered..usize::MAX);
             wanted = wanted - &newer;
         }
+        let certain = match self.plane(sieve) {
+            Some(plane) => self.look_up_by_plane(&plane, sieve, &wanted, covered),
+            None => self.look_up(sieve, &wanted),
+        };
+        match certain {
+            Some(certain) => Verdict::of(certain, newer),
+            // What a damaged chunk covers is probed for, as if it had not been copied.
+            None => Verdict::at_most(wanted | newer),
+        }
+    }
+
+    /// As [`look_up`](Self::look_up), where it covers the first so many of the list.
+    fn look_up_by_plane(&self, plane: &Plane, sieve: &Sieve, wanted: &Masks, covered: usize) -> Option<Masks> {
+        let Sorted { present, unknown, due } = plane.sort(wanted, covered);
+        Shortcut::Plane.note_if(|| unknown != *wanted);
+        if due.is_empty() {
+            return Some(if unknown.is_empty() { present } else { present | self.look_up(sieve, &unknown)? });
+        }
+        let mut whole = Masks::NONE;
+        due.iter().for_each(|&superblock| whole.add_places(plane.places(superblock)));
+        let found = self.look_up(sieve, &(unknown | whole))?;
+        self.planes.fill(plane, &due, &found);
+        Some(present | (found & wanted))
+    }
+
+    /// Those of some postings that it has, unless it is damaged. It must cover their seqs.
+    fn look_up(&self, sieve: &Sieve, wanted: &Masks) -> Option<Masks> {
+        let chunks = self.from(sieve.part.seqs().start);
         let (mut loading, mut testing, mut reading) = (chunks, chunks, Reading::default());
         let load = |seq| {
             while loading[0].seqs.end <= seq {
@@ -223,7 +294,7 @@ impl CachedList {
             }
             loading[0].prefetch(seq)
         };
-        let certain = sieve.test_seqs(&wanted, (LINE_SPAN, load), |seqs, mut wanted| {
+        let certain = sieve.test_seqs(wanted, (LINE_SPAN, load), |seqs, mut wanted| {
             let mut present = 0;
             while wanted != 0 {
                 while testing[0].seqs.end <= seqs[wanted.trailing_zeros() as usize] {
@@ -237,7 +308,6 @@ impl CachedList {
             }
             present
         });
-        // What a damaged chunk covers is probed for, as if it had not been copied.
-        if reading.is_damaged { Verdict::at_most(wanted | newer) } else { Verdict::of(certain, newer) }
+        (!reading.is_damaged).then_some(certain)
     }
 }
