@@ -131,7 +131,9 @@ impl<'o> Editor<'o> {
             vectors: ChangeWriter::default(),
             revised: Vec::new(),
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
-            postings: Indexers::with_capacity(index, items.len()).sorting_below(host.limit(MIN_STRIPED_MENTIONS)),
+            postings: Indexers::with_capacity(index, items.len())
+                .sorting_below(host.limit(MIN_STRIPED_MENTIONS))
+                .for_version(head.cluster_version.0),
             surcharge: 0,
         };
         let prepaid = items.iter().filter_map(|(item, _)| foresight::prepaid(item));

@@ -115,6 +115,11 @@ impl Indexer {
         }
     }
 
+    /// Has the feeds [name the terms](ChangeWriter::name_dead_terms) of the versions that they kill, as cluster version 11 allows.
+    pub fn name_dead_terms(&mut self) {
+        self.groups.iter_mut().for_each(|group| group.writer.name_dead_terms());
+    }
+
     /// Adds a version, whose `seq` is above that of every version added before.
     pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
         self.add_row(seq, id, analysis, None, Width::Usual);
@@ -189,11 +194,11 @@ impl Indexer {
         }
 
         for term in [id_term, Term::every_document()] {
-            self.groups[usize::from(home_group)].writer.posting(term.as_bytes().into(), 1, old.is_some());
+            add_posting(&mut self.groups[usize::from(home_group)].writer, term.as_bytes().into(), 1, old.is_some());
         }
         let groups = &mut self.groups[..];
         for ((term, frequency), placed) in analysis.headed_terms().zip(&self.postings) {
-            groups[usize::from(placed.group)].writer.posting(term, frequency, placed.is_inherited);
+            add_posting(&mut groups[usize::from(placed.group)].writer, term, frequency, placed.is_inherited);
         }
         for (place, term, code) in analysis.vector_codes() {
             groups[usize::from(self.postings[place].group)].writer.attach(term.as_bytes(), code);
@@ -306,11 +311,22 @@ impl Indexer {
     }
 }
 
+/// One that is inherited is also the end of the old version's.
+#[inline(always)]
+fn add_posting(writer: &mut ChangeWriter, term: Headed<'_>, frequency: u32, is_inherited: bool) {
+    writer.posting(term, frequency, is_inherited);
+    if is_inherited {
+        writer.dead_term(term);
+    }
+}
+
 /// Counts a posting's removal, and gives its group.
 #[inline(always)]
 fn take_back(shard: &mut Shard, groups: &mut [GroupChanges], term: Headed<'_>) -> u16 {
     shard.postings_written += 1;
-    groups[usize::from(shard.group)].writer.removal(term);
+    let writer = &mut groups[usize::from(shard.group)].writer;
+    writer.removal(term);
+    writer.dead_term(term);
     shard.group
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{Indexer, Width, wide_row};
 use bytes::Bytes;
+use epochal_compat::ClusterVersion;
 use epochal_model::{GroupId, Grouping, Index, Regrouping, Seq};
 use epochal_source::Analysis;
 
@@ -46,6 +47,15 @@ impl Indexers {
     pub fn sorting_below(mut self, mentions: usize) -> Indexers {
         self.searched.striped_from = mentions;
         self.next.iter_mut().for_each(|(_, next)| next.striped_from = mentions);
+        self
+    }
+
+    /// Has the feeds tell all that a cluster version lets them.
+    pub fn for_version(mut self, version: ClusterVersion) -> Indexers {
+        if version >= ClusterVersion::V11 {
+            self.searched.name_dead_terms();
+            self.next.iter_mut().for_each(|(_, next)| next.name_dead_terms());
+        }
         self
     }
 

@@ -24,6 +24,12 @@ impl<T: Hash> Checked<T> {
         &self.value
     }
 
+    pub fn update(&mut self, change: impl FnOnce(&mut T)) {
+        self.get();
+        change(&mut self.value);
+        self.parity = parity_of(&self.value);
+    }
+
     /// For what no answer depends on, such as starting a cache miss.
     #[inline]
     pub fn unchecked(&self) -> &T {

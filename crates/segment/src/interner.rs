@@ -33,11 +33,17 @@ impl<'a> Key<'a> {
 
     #[inline(always)]
     pub fn with_head(term: &'a [u8], head: Head) -> Key<'a> {
-        // Terms are placed by their unseeded XXH3, so those of one store have some of its bits in common.
-        let hash = if head.is_whole() { hash_of(head) } else { xxh3_64_with_seed(term, 0x0073_746f_7265) };
+        let hash = stable_hash(term, head);
         let secret_hash = if head.is_whole() { SECRET.hash_one(head) } else { SECRET.hash_one(term) };
         Key { bytes: term, hash, secret_hash, text: text_of(head) }
     }
+}
+
+/// See [`Key::hash`].
+#[inline(always)]
+pub fn stable_hash(term: &[u8], head: Head) -> u64 {
+    // Terms are placed by their unseeded XXH3, so those of one store have some of its bits in common.
+    if head.is_whole() { hash_of(head) } else { xxh3_64_with_seed(term, 0x0073_746f_7265) }
 }
 
 /// Unlike XXH3, it does not branch on the length. No factor can be zero: text has no byte 0xff, and a head ends in zeros.

@@ -234,10 +234,13 @@ impl<'a> List<'a> {
         saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
     }
 
-    /// The places of those of some offsets that are in the list. They may come in any order.
+    /// The places of those of some offsets that are in the list. They may come in any order, and several times.
     pub fn places_of(&self, mut offsets: Vec<u32>) -> Vec<usize> {
         const MIN_SORTED_BY_RADIX: usize = 512;
         assert!(!self.rows.is_vast(), "its postings are offsets");
+        if offsets.is_empty() {
+            return Vec::new();
+        }
         if let Some(map) = self.map() {
             // That needs no order, and leaves few to be sorted.
             let seqs = Vec::from_iter(offsets.iter().copied().map(Seq::from));
@@ -251,6 +254,7 @@ impl<'a> List<'a> {
         } else {
             radsort::sort(&mut offsets)
         }
+        offsets.dedup();
         let mut places = vec![0; offsets.len()];
         let report = |out: &mut u32, is_present, _: &Block, place| *out = u32::from(is_present) * (place as u32 + 1);
         self.search_offsets(|place| offsets[place], &mut places, report);

@@ -1,29 +1,37 @@
-//! Which postings of a run's longest lists are alive, by their places, for the searches that count all of them.
+//! Which postings of a run's long lists are alive, by their places, for the searches that count them.
 //!
 //! To ask the [live bitmap](super::live_bitmap) about a posting takes its offset, which is most of what counting it costs.
-//! But few of a list's rows die between two such searches. So the answers are kept, with the epoch that they are right
-//! for, and the run logs its deletes. A search for a later epoch first clears the bits of those that came between. One
-//! for an earlier epoch asks the rows of just those.
+//! But few of a list's rows die between two searches. So the answers are kept as [masks](super::live_masks), with the epoch that
+//! they are right for. A search for a later epoch first clears the bits of those that died in between. One for an earlier epoch
+//! asks the rows of just those.
 //!
-//! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
+//! Feeds name the terms of each version that they kill, so each such list has a [log](super::death_log) of its own dead. Applying an
+//! epoch only appends to that, and reads no list. The run also logs all of its dead, which are hundreds for each of a list's own.
+//! That log serves the moment before a list had one, and the feeds of cluster versions before 11, which name no terms.
+//!
+//! It is only a cache. A list that nobody has counted for as long as its log reaches back is forgotten.
 
+use super::death_log::{DeathLog, TermTag};
+use super::live_masks::{LiveMasks, Sifted};
 use super::tallies::{Recalled, Tallies, Tally};
 use super::{List, LiveBitmap, rows::Rows};
-use crate::checked::Checked;
-use crate::damage::ensure_intact;
-use crate::tuning::counting::{LINES_PER_DELETE, MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
-use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_model::Epoch;
+use crate::Masks;
+use crate::tuning::counting::{
+    LINES_PER_DELETE, MAX_ROWS_PER_POSTING, MIN_MASKED_POSTINGS, POSTINGS_PER_DELETE, POSTINGS_PER_LOGGED_DEATH,
+};
+use epochal_model::{Epoch, Seq};
+use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard, Once};
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// The log has one delete for so many rows, which is what the commonest words could follow,
-const ROWS_PER_LOGGED_DELETE: usize = 128;
+/// The run's log has one death for so many rows, which is what the commonest words could follow,
+const ROWS_PER_LOGGED_DEATH: usize = 128;
 /// and so many are never too many.
-const FEW_DELETES: usize = 512;
+const FEW_DEATHS: usize = 512;
+/// While feeds name terms, it goes back only so many epochs. Few searches are further behind.
+const EPOCHS_LOGGED_BESIDE_NAMES: u64 = 64;
 
 /// The memory that is left for the live postings of all of a store's runs.
 pub struct Allowance(AtomicUsize);
@@ -45,6 +53,14 @@ impl Allowance {
     }
 }
 
+impl Grant {
+    /// Tells whether there was enough.
+    pub fn resize(&mut self, bytes: usize) -> bool {
+        let left = |left: usize| (left + self.bytes).checked_sub(bytes);
+        self.allowance.0.fetch_update(Relaxed, Relaxed, left).map(|_| self.bytes = bytes).is_ok()
+    }
+}
+
 impl Drop for Grant {
     fn drop(&mut self) {
         self.allowance.0.fetch_add(self.bytes, Relaxed);
@@ -56,57 +72,71 @@ pub struct LivePostings(Mutex<Contents>, Once);
 
 #[derive(Default)]
 struct Contents {
-    /// By their [positions](List::position), with the last epoch for which it was wanted.
-    lists: BTreeMap<usize, (Epoch, Arc<LiveList>)>,
-    /// The offsets that were killed, oldest first. It has every delete after the epoch `logged_after`.
-    log: VecDeque<u32>,
-    logged_after: Epoch,
-    /// Where the log begins, and where each epoch's deletes end.
-    start: Checked<LogPosition>,
-    ends: VecDeque<Checked<(Epoch, LogPosition)>>,
+    /// Of two lists with the same tag, it has the longer.
+    lists: HashMap<TermTag, Followed>,
     /// Set while there are lists.
-    log_grant: Option<Grant>,
+    log: Option<DeathLog>,
+    /// It has been told of all deaths up to this epoch,
+    newest: Epoch,
+    /// and this is the last whose dead had no names.
+    last_unnamed: Option<Epoch>,
 }
 
-#[derive(Clone, Copy, Default, Hash)]
-struct LogPosition {
-    /// How many have been logged before it, and the exclusive or of those.
-    deletes: usize,
-    checksum: u32,
+struct Followed {
+    log: DeathLog,
+    postings: usize,
+    /// The last epoch for which it was wanted.
+    wanted_for: Epoch,
+    live: Arc<LiveList>,
 }
 
 /// One list's live postings.
 struct LiveList {
+    /// See [`List::position`].
+    position: usize,
     state: Mutex<State>,
     _grant: Grant,
 }
 
 struct State {
     epoch: Epoch,
-    /// By superblock, those that were alive at the epoch, once some search has found them.
-    superblocks: Vec<Option<Alive>>,
+    masks: LiveMasks,
     tallies: Tallies,
+}
+
+/// The deaths of some epochs, among which are all of a list's.
+struct Suspects<'a> {
+    log: &'a DeathLog,
+    places: Range<usize>,
+    /// Whether they were named under its tag. If not, they are all of the run's.
+    are_named: bool,
+}
+
+/// How much of a list a search is going to count.
+#[derive(Clone, Copy)]
+pub enum Demand {
+    /// About this share of its postings, from end to end.
+    Share(f32),
+    /// Only some stretch.
+    Stretch,
 }
 
 /// A list's live postings as one search sees them. Others may bring them up to later epochs meanwhile.
 pub struct LiveView<'a> {
     postings: &'a LivePostings,
     list: List<'a>,
+    tag: TermTag,
     live: Arc<LiveList>,
     epoch: Epoch,
     /// The places of those that were killed after the search's epoch and up to `followed_to`, ascending.
     killed_later: Vec<usize>,
+    /// The same.
+    killed_later_by_block: Masks,
     followed_to: Epoch,
-    /// Whether an earlier search wanted the list, so lately that what it found is of use. Then a later one is likely to.
-    pub is_in_demand: bool,
 }
 
-/// The live postings are of an epoch that the log cannot lead back from.
+/// The live postings are of an epoch that no log leads back from.
 pub struct LeftBehind;
-
-/// For each block of a superblock.
-type Masks = [Mask; SUPERBLOCK];
-type Alive = Checked<Masks>;
 
 impl Default for LivePostings {
     fn default() -> LivePostings {
@@ -115,210 +145,209 @@ impl Default for LivePostings {
 }
 
 impl LivePostings {
-    /// Takes note of the offsets that an epoch has killed, before any snapshot can show them.
-    pub fn kill(&self, offsets: impl Iterator<Item = u32>, epoch: Epoch, rows: &Rows) {
-        let contents = &mut *self.0.lock();
-        if contents.lists.is_empty() {
-            *contents = Contents { logged_after: contents.logged_after.max(epoch), ..Contents::default() };
-            return;
-        }
-        let mut end = contents.position(contents.ends.len());
-        let logged = end.deletes;
-        for offset in offsets {
-            contents.log.push_back(offset);
-            end = LogPosition { deletes: end.deletes + 1, checksum: end.checksum ^ offset };
-        }
-        contents.ends.extend((end.deletes > logged).then(|| Checked::new((epoch, end))));
-        while contents.log.len() > max_logged_deletes(rows) {
-            let (oldest, end) = *contents.ends.pop_front().expect("the deletes are in it").get();
-            contents.log.drain(..end.deletes - contents.start.get().deletes);
-            contents.start = Checked::new(end);
-            if contents.logged_after < oldest {
-                contents.logged_after = oldest;
-                contents.lists.retain(|_, (wanted_for, _)| *wanted_for >= oldest);
+    /// Takes note of all of the run's seqs that an epoch has killed, before any snapshot can show that. They ascend, and had been alive.
+    /// If the epoch has `names`, those give each of them with the tags of all of its terms. They may give other seqs too.
+    pub fn kill(
+        &self,
+        died: &[Seq],
+        names: Option<impl Iterator<Item = (Seq, impl Iterator<Item = TermTag>)>>,
+        epoch: Epoch,
+        rows: &Rows,
+    ) {
+        let Contents { lists, log, newest, last_unnamed } = &mut *self.0.lock();
+        (*newest, *last_unnamed) = (epoch, if names.is_some() { *last_unnamed } else { Some(epoch) });
+        log.take_if(|_| lists.is_empty());
+        let Some(log) = log else { return };
+        let offset_of = |seq: Seq| (seq - rows.seqs().start) as u32;
+        let most = FEW_DEATHS.max(rows.len() as usize / ROWS_PER_LOGGED_DEATH);
+        died.iter().for_each(|&seq| log.push(epoch, offset_of(seq), most));
+        let Some(names) = names else {
+            return lists.retain(|_, followed| followed.wanted_for >= log.complete_after());
+        };
+        log.forget_through(Epoch(epoch.0.saturating_sub(EPOCHS_LOGGED_BESIDE_NAMES)));
+        for (seq, tags) in names {
+            for tag in tags {
+                let Some(followed) = lists.get_mut(&tag).filter(|_| died.binary_search(&seq).is_ok()) else { continue };
+                followed.log.push(epoch, offset_of(seq), followed.postings.div_ceil(POSTINGS_PER_LOGGED_DEATH));
+                if followed.wanted_for < followed.log.complete_after() {
+                    lists.remove(&tag);
+                }
             }
         }
     }
 
     /// Takes note that it will be told of all kills after an epoch, unless it knows of an earlier such.
     pub fn log_after(&self, epoch: Epoch) {
-        self.1.call_once(|| self.0.lock().logged_after = epoch);
+        self.1.call_once(|| self.0.lock().newest = epoch);
     }
 
-    /// A list's, brought up to an epoch, if there is room and that is worth it to a search that wants a share of its postings.
+    /// A list's, brought up to an epoch, if there is room and that is worth it to a search.
     pub fn of<'a>(
         &'a self,
-        list: List<'a>,
+        (list, tag): (List<'a>, TermTag),
         epoch: Epoch,
-        share: f32,
+        demand: Demand,
         allowance: &Arc<Allowance>,
     ) -> Option<LiveView<'a>> {
-        if list.len.saturating_mul(MAX_ROWS_PER_POSTING) < list.rows.len() as usize {
-            return None;
-        }
-        let (live, mut is_in_demand) = self.0.lock().find_or_add(&list, epoch, allowance)?;
+        let live = self.0.lock().find_or_add((&list, tag), epoch, demand, allowance)?;
         let mut state = live.state.lock();
         if state.epoch < epoch {
-            let behind = self.0.lock().between(state.epoch, epoch).map(|[start, end]| end.deletes - start.deletes);
-            is_in_demand &= behind.is_some_and(|behind| behind <= max_followed(&list, 1.0));
-            if is_in_demand && behind > Some(max_followed(&list, 2.0 * share)) {
+            let knows_any = state.masks.knows_any() || !state.tallies.is_empty();
+            let contents = self.0.lock();
+            let suspects = contents.suspects(tag, state.epoch, epoch).filter(|it| it.are_few(&list, 1.0));
+            let share = if let Demand::Share(share) = demand { share } else { 0.0 };
+            if suspects.as_ref().is_some_and(|it| !it.are_few(&list, 2.0 * share)) {
                 return None;
             }
-            let knows_any = !state.tallies.is_empty() || state.superblocks.iter().any(Option::is_some);
-            if let Some(places) = knows_any.then(|| self.killed(&list, state.epoch, epoch)).flatten() {
-                state.remove(&places);
-                state.tallies.follow(&places);
-            } else {
-                state.superblocks.fill(None);
-                state.tallies = Tallies::default();
+            let offsets = suspects.map(|it| if knows_any { it.offsets() } else { Vec::new() });
+            drop(contents);
+            match offsets.map(|offsets| list.places_of(offsets)) {
+                Some(places) => {
+                    state.masks.remove(&places);
+                    state.tallies.follow(&places);
+                }
+                None => (state.masks, state.tallies) = (LiveMasks::new(list.len), Tallies::default()),
             }
             state.epoch = epoch;
         }
         drop(state);
-        Some(LiveView { postings: self, list, live, epoch, killed_later: Vec::new(), followed_to: epoch, is_in_demand })
+        let (killed_later, killed_later_by_block) = Default::default();
+        Some(LiveView {
+            postings: self,
+            list,
+            tag,
+            live,
+            epoch,
+            killed_later,
+            killed_later_by_block,
+            followed_to: epoch,
+        })
     }
 
     /// How many matches the tally of a stretch has, if it has one that is likely to serve an epoch.
-    pub fn tallied(&self, list: &List, key: &[u8], places: &Range<usize>, epoch: Epoch) -> Option<u32> {
-        let live = self.0.lock().lists.get(&list.position())?.1.clone();
+    pub fn tallied(
+        &self,
+        (list, tag): (&List, TermTag),
+        key: &[u8],
+        places: &Range<usize>,
+        epoch: Epoch,
+    ) -> Option<u32> {
+        let live = self.0.lock().lists.get(&tag).filter(|it| it.live.position == list.position())?.live.clone();
         let state = live.state.lock();
-        let [start, end] = self.0.lock().between(state.epoch, epoch.max(state.epoch))?;
-        let deaths = (end.deletes - start.deletes).saturating_mul(places.len()) / (list.rows.len() as usize).max(1);
+        let contents = self.0.lock();
+        let suspects = contents.suspects(tag, state.epoch, epoch.max(state.epoch))?;
+        let among = if suspects.are_named { list.len } else { list.rows.len() as usize };
+        let deaths = suspects.places.len().saturating_mul(places.len()) / among.max(1);
+        drop(contents);
         state.tallies.matches(key, places, epoch, deaths)
-    }
-
-    /// The places of a list's postings that were killed after one epoch and up to another, if they are quickly found.
-    fn killed(&self, list: &List, after: Epoch, through: Epoch) -> Option<Vec<usize>> {
-        let offsets = self.0.lock().deletes(after, through, max_followed(list, 1.0))?;
-        Some(list.places_of(offsets))
     }
 }
 
 impl Contents {
-    /// Also tells whether it was found.
-    fn find_or_add(&mut self, list: &List, epoch: Epoch, allowance: &Arc<Allowance>) -> Option<(Arc<LiveList>, bool)> {
-        if let Some((wanted_for, live)) = self.lists.get_mut(&list.position()) {
-            *wanted_for = epoch.max(*wanted_for);
-            return Some((live.clone(), true));
+    fn find_or_add(
+        &mut self,
+        (list, tag): (&List, TermTag),
+        epoch: Epoch,
+        demand: Demand,
+        allowance: &Arc<Allowance>,
+    ) -> Option<Arc<LiveList>> {
+        let is_common = list.len.saturating_mul(MAX_ROWS_PER_POSTING) >= list.rows.len() as usize;
+        let is_worthwhile = match self.last_unnamed == Some(self.newest) {
+            true => is_common && matches!(demand, Demand::Share(_)),
+            false => is_common || list.len >= MIN_MASKED_POSTINGS,
+        };
+        is_worthwhile.then_some(())?;
+        if let Some(followed) = self.lists.get_mut(&tag) {
+            if followed.live.position == list.position() {
+                followed.wanted_for = followed.wanted_for.max(epoch);
+                return Some(followed.live.clone());
+            }
+            (followed.postings < list.len).then_some(())?;
         }
-        let superblocks = list.blocks().div_ceil(SUPERBLOCK);
-        let _grant = allowance.grant(superblocks * size_of::<Option<Alive>>())?;
-        if self.log_grant.is_none() {
-            self.log_grant = Some(allowance.grant(2 * max_logged_deletes(list.rows) * size_of::<u32>())?);
-        }
-        let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks], tallies: Tallies::default() });
-        let live = Arc::new(LiveList { state, _grant });
-        self.lists.insert(list.position(), (epoch, live.clone()));
-        Some((live, false))
+        let _grant = allowance.grant(size_of::<(Followed, LiveList)>() + LiveMasks::most_bytes(list.len))?;
+        let new_log = || Some(DeathLog::new(self.newest, allowance.grant(0)?));
+        let log = new_log()?;
+        self.log = self.log.take().or_else(new_log);
+        // Its own log begins at the newest epoch. If nothing leads there, it can still serve this one.
+        let reaches_back = self.log.as_ref().is_some_and(|log| log.complete_after() <= epoch);
+        let wanted_for = if reaches_back { epoch.max(self.newest) } else { epoch };
+        let state = State { epoch: wanted_for, masks: LiveMasks::new(list.len), tallies: Tallies::default() };
+        let live = Arc::new(LiveList { position: list.position(), state: state.into(), _grant });
+        self.lists.insert(tag, Followed { log, postings: list.len, wanted_for, live: live.clone() });
+        Some(live)
     }
 
-    /// Those after one epoch and up to another, unless they are more than `max`, or the log lacks some.
-    fn deletes(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<u32>> {
-        let [start, end] = self.between(after, through).filter(|[start, end]| end.deletes - start.deletes <= max)?;
-        let first = self.start.get().deletes;
-        let offsets = Vec::from_iter(self.log.range(start.deletes - first..end.deletes - first).copied());
-        let checksum = offsets.iter().fold(start.checksum, |checksum, offset| checksum ^ offset);
-        ensure_intact(checksum == end.checksum, "a segment's log of deletes");
-        Some(offsets)
+    /// Those after one epoch and up to another, unless the logs lack some.
+    fn suspects(&self, tag: TermTag, after: Epoch, through: Epoch) -> Option<Suspects<'_>> {
+        let own = self.lists.get(&tag).filter(|_| self.last_unnamed <= Some(after)).map(|it| (&it.log, true));
+        let mut logs = own.into_iter().chain(self.log.iter().map(|log| (log, false)));
+        logs.find_map(|(log, are_named)| Some(Suspects { log, places: log.between(after, through)?, are_named }))
+    }
+}
+
+impl Suspects<'_> {
+    /// Whether to look for them in a list is quicker than to ask the live bitmap about a share of its postings. Those that are named
+    /// always are in the end, since each is looked for just once.
+    fn are_few(&self, list: &List, share: f32) -> bool {
+        let postings = (list.len as f32 * share) as usize;
+        let lines = postings.min(list.rows.len() as usize / LiveBitmap::LINE_SPAN);
+        self.are_named || self.places.len() <= FEW_DEATHS.max(postings / POSTINGS_PER_DELETE + lines / LINES_PER_DELETE)
     }
 
-    /// Where they are, unless the log lacks some.
-    fn between(&self, after: Epoch, through: Epoch) -> Option<[LogPosition; 2]> {
-        let ends = [after, through].map(|bound| self.position(self.ends.partition_point(|end| end.get().0 <= bound)));
-        (self.logged_after <= after).then_some(ends)
-    }
-
-    /// That after so many of its epochs.
-    fn position(&self, epochs: usize) -> LogPosition {
-        epochs.checked_sub(1).map_or(*self.start.get(), |last| self.ends[last].get().1)
+    fn offsets(self) -> Vec<u32> {
+        self.log.offsets(self.places)
     }
 }
 
 impl LiveView<'_> {
-    /// If some search has found them, the postings of a superblock that are alive, and the few others that may be.
-    #[inline]
-    pub fn get(&mut self, superblock: usize) -> Result<Option<[Masks; 2]>, LeftBehind> {
-        self.with_state(superblock, |state, killed_later| state.get(superblock).map(|alive| [alive, killed_later]))
-    }
-
-    /// Offers all of a superblock's postings that are alive.
-    pub fn put(&mut self, superblock: usize, alive: Masks) -> Result<(), LeftBehind> {
-        self.with_state(superblock, |state, killed_later| {
-            let alive = std::array::from_fn(|block| alive[block] & !killed_later[block]);
-            state.superblocks[superblock] = Some(Checked::new(alive));
-        })
-    }
-
-    #[inline]
-    fn with_state<T>(&mut self, superblock: usize, work: impl FnOnce(&mut State, Masks) -> T) -> Result<T, LeftBehind> {
-        let (mut state, places) = self.lock()?;
-        let first = places.partition_point(|place| place / (SUPERBLOCK * BLOCK) < superblock);
-        let mut killed_later = [0; SUPERBLOCK];
-        for place in places[first..].iter().take_while(|&place| place / (SUPERBLOCK * BLOCK) == superblock) {
-            killed_later[place / BLOCK % SUPERBLOCK] |= 1 << (place % BLOCK);
+    /// What the masks tell of some postings.
+    pub fn sift(&mut self, wanted: &Masks) -> Result<Sifted, LeftBehind> {
+        let mut state = self.live.state.lock();
+        if !state.masks.knows_any() {
+            return Ok(state.masks.sift(wanted, &Masks::NONE));
         }
-        Ok(work(&mut state, killed_later))
+        drop(state);
+        let (mut state, _, killed_later) = self.lock()?;
+        Ok(state.masks.sift(wanted, killed_later))
+    }
+
+    /// Offers which postings of some whole superblocks are alive.
+    pub fn learn(&mut self, asked: &Masks, alive: Masks) -> Result<(), LeftBehind> {
+        let (mut state, _, killed_later) = self.lock()?;
+        state.masks.learn(asked, &(alive - killed_later));
+        Ok(())
     }
 
     /// What an earlier search has counted in a stretch.
     pub fn tally(&mut self, key: &[u8], places: &Range<usize>) -> Option<Recalled> {
         let epoch = self.epoch;
-        self.lock().ok().and_then(|(mut state, killed_later)| state.tallies.recall(key, places, epoch, killed_later))
+        let (mut state, killed_later, _) = self.lock().ok()?;
+        state.tallies.recall(key, places, epoch, killed_later)
     }
 
     /// Offers what this one has.
     pub fn offer(&mut self, tally: Tally, allowance: &Arc<Allowance>) {
         assert_eq!(tally.epoch, self.epoch, "a tally is of the search's epoch");
-        if let Ok((mut state, killed_later)) = self.lock() {
+        if let Ok((mut state, killed_later, _)) = self.lock() {
             state.tallies.offer(tally, killed_later, allowance);
         }
     }
 
-    /// Also gives the places of those that were killed after the search's epoch, and up to the state's.
+    /// Also gives those that were killed after the search's epoch, and up to the state's.
     #[inline]
-    fn lock(&mut self) -> Result<(MutexGuard<'_, State>, &[usize]), LeftBehind> {
+    fn lock(&mut self) -> Result<(MutexGuard<'_, State>, &[usize], &Masks), LeftBehind> {
         let state = self.live.state.lock();
         if self.followed_to < state.epoch {
-            self.killed_later
-                .extend(self.postings.killed(&self.list, self.followed_to, state.epoch).ok_or(LeftBehind)?);
+            let contents = self.postings.0.lock();
+            let suspects = contents.suspects(self.tag, self.followed_to, state.epoch);
+            let offsets = suspects.filter(|it| it.are_few(&self.list, 1.0)).ok_or(LeftBehind)?.offsets();
+            drop(contents);
+            self.killed_later.extend(self.list.places_of(offsets));
             self.killed_later.sort();
+            self.killed_later_by_block =
+                Masks::of_places(&Vec::from_iter(self.killed_later.iter().map(|&it| it as u32)));
             self.followed_to = state.epoch;
         }
-        Ok((state, &self.killed_later))
+        Ok((state, &self.killed_later, &self.killed_later_by_block))
     }
-}
-
-impl State {
-    #[inline]
-    fn get(&self, superblock: usize) -> Option<Masks> {
-        self.superblocks[superblock].as_ref().map(|alive| *alive.get())
-    }
-
-    fn remove(&mut self, places: &[usize]) {
-        for places in places.chunk_by(|a, b| a / (SUPERBLOCK * BLOCK) == b / (SUPERBLOCK * BLOCK)) {
-            let Some(alive) = &mut self.superblocks[places[0] / (SUPERBLOCK * BLOCK)] else { continue };
-            let mut masks = *alive.get();
-            places.iter().for_each(|place| masks[place / BLOCK % SUPERBLOCK] &= !(1 << (place % BLOCK)));
-            *alive = Checked::new(masks);
-        }
-    }
-}
-
-/// To look for more deletes in a list takes longer than to ask the live bitmap about a share of its postings.
-fn max_followed(list: &List, share: f32) -> usize {
-    let postings = (list.len as f32 * share) as usize;
-    let lines = postings.min(list.rows.len() as usize / LiveBitmap::LINE_SPAN);
-    FEW_DELETES.max(postings / POSTINGS_PER_DELETE + lines / LINES_PER_DELETE)
-}
-
-fn max_logged_deletes(rows: &Rows) -> usize {
-    FEW_DELETES.max(rows.len() as usize / ROWS_PER_LOGGED_DELETE)
-}
-
-#[test]
-fn a_flipped_mark_of_a_live_posting_is_not_served() {
-    let mut state =
-        State { epoch: Epoch(1), superblocks: vec![Some(Checked::new([0; SUPERBLOCK]))], tallies: Tallies::default() };
-    state.superblocks[0].as_mut().unwrap().tamper()[3] ^= 2;
-    assert!(crate::Damage::catch(|| state.get(0)).is_err());
 }

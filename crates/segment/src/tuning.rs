@@ -9,7 +9,15 @@ pub mod counting {
     pub const FEW_POSTINGS: u32 = 12;
     /// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
     pub const MAX_PICKED: u32 = 40;
-    /// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.
+    /// To decode a block and to wait for it takes as long as to ask the bitmap about so many postings.
+    pub const POSTINGS_PER_BLOCK_DECODED: usize = 16;
+    /// A superblock gets masks once asking about its postings has cost this share of asking about all of them.
+    pub const SPENT_BEFORE_LEARNING: f32 = 0.5;
+    /// A list with so many postings can have masks, if feeds name the terms of the dead.
+    pub const MIN_MASKED_POSTINGS: usize = 1024;
+    /// Its log has one death for so many postings. To look for more would take nearly as long as to make the masks anew.
+    pub const POSTINGS_PER_LOGGED_DEATH: usize = 64;
+    /// Any list can if it has one of so many rows. For a rarer one, too many others die between its searches.
     pub const MAX_ROWS_PER_POSTING: usize = 1024;
     /// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no
     /// map.

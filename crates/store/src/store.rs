@@ -1,6 +1,6 @@
 //! The store itself: applying epochs, and handing out snapshots.
 
-use crate::changes::{Changes, is_wide_row};
+use crate::changes::{Changes, is_wide_row, places_within};
 use crate::checkpoint::{self, Checkpoint, Export, Flaws, Loaded, PinnedSnapshots, Settled};
 use crate::commons::Commons;
 use crate::maintain::{Maintenance, Policy};
@@ -17,7 +17,7 @@ use epochal_platform::{Dir, Host, is_damage};
 use epochal_segment::codec::damaged;
 use epochal_segment::damage::Damage;
 use epochal_segment::vocabulary::Room;
-use epochal_segment::{self as segment, Allowance, Format, Soundness};
+use epochal_segment::{self as segment, Allowance, Format, Header, Soundness};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
@@ -268,7 +268,7 @@ impl Store {
             let mut kills = Vec::from_iter(changes.iter().flat_map(|changes| &changes.kills).copied());
             kills.sort();
             writer.active.bytes += size_of_val(&kills[..]);
-            self.read(|| self.kill(index, &kills, head.epoch))?;
+            self.read(|| self.kill(index, &kills, &changes, head.epoch))?;
         }
         let added = writer.active.bytes - bytes_before;
         self.0.maintenance.traffic.note_applied(added);
@@ -449,7 +449,7 @@ impl Store {
         writer.active.bytes += waiting.into_iter().map(insert).sum::<usize>();
     }
 
-    fn kill(&self, index: IndexId, mut seqs: &[Seq], epoch: Epoch) {
+    fn kill(&self, index: IndexId, mut seqs: &[Seq], changes: &[&Changes<'_>], epoch: Epoch) {
         let Some(table) = self.0.state.read().tables.get(&index).cloned() else { return };
         let mut take_from = |base| {
             let taken;
@@ -459,8 +459,21 @@ impl Store {
         for memtable in table.memtables.iter().rev() {
             take_from(memtable.base).inspect(|seqs| memtable.kill(seqs, epoch));
         }
-        for settled @ Settled { segment, dead, .. } in table.segments.iter().rev() {
-            take_from(segment.rows.seqs().start).inspect(|seqs| segment.kill(seqs, epoch, dead, settled.headers()));
+        let mut died = Vec::new();
+        for Settled { segment, dead, .. } in table.segments.iter().rev() {
+            take_from(segment.rows.seqs().start).inspect(|seqs| segment.kill(seqs, epoch, dead, &mut died));
+        }
+        if !self.0.options.searched {
+            return;
+        }
+        died.sort();
+        let are_named = changes.iter().all(|changes| changes.kills.is_empty() || changes.dead_terms.is_some());
+        for Header { rows, live_postings, .. } in table.runs.iter().map(|it| &*it.run.header) {
+            let died = &died[places_within(&died, &rows.seqs())];
+            if !died.is_empty() {
+                let names = || changes.iter().flat_map(|changes| changes.terms_of_kills(rows.seqs()));
+                live_postings.kill(died, are_named.then(names), epoch, rows);
+            }
         }
     }
 

@@ -276,11 +276,8 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Counts postings that are sure to match if they are alive, and returns those that are.
     async fn count(&mut self, Source { list, liveness, .. }: &mut Source<'a>, postings: &Masks) -> Masks {
         let sieve = &list.sieve;
-        // Only a search that may count the whole list can afford to bring all of its live postings up to date.
-        let alive = match self.counters.total.missing() >= HIGH_COUNT_LIMIT.max(sieve.postings.len() as u64) {
-            true => liveness.alive(sieve, postings),
-            false => sieve.alive(postings),
-        };
+        let is_exhaustive = self.counters.total.missing() >= HIGH_COUNT_LIMIT.max(sieve.postings.len() as u64);
+        let alive = liveness.alive(sieve, postings, is_exhaustive);
         if let Some(mut left) = self.counters.count_in_place(list, &alive) {
             self.add_work(self.driver, (postings.len() * left.facets.max(1)) as u64 / COUNTED_PER_ROW);
             while let Some(rows) = self.counters.collect_by_rows(list, &mut left) {
@@ -470,7 +467,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             list: DriverList { source: place, term, sieve, is_covering: postings.is_covering(), words },
             prefilter: Prefilter::new(&self.pass.condition, &self.presence, part, ordinal)
                 .for_list(&self.presence, &sieve),
-            liveness: Liveness::new(self.snapshot),
+            liveness: Liveness::new(self.snapshot, term.as_bytes()),
             places: postings.places_in(&self.pass.seqs),
             has_open: false,
         }

@@ -122,7 +122,7 @@ impl Cluster {
     ) {
         let mut collection = self.history[self.history.len() - 1].clone();
         let start = if self.indexed_by < ClusterVersion::V8 { Indexers::plain } else { Indexers::new };
-        let mut indexer = start(&self.index);
+        let mut indexer = start(&self.index).for_version(self.indexed_by);
         let mut before = Analysis::default();
         let mut after = Analysis::default();
         for (id, fields) in writes {

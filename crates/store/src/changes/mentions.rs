@@ -51,6 +51,10 @@ impl Mentions {
         self.order.len()
     }
 
+    pub fn capacity(&self) -> usize {
+        self.order.capacity()
+    }
+
     #[inline(always)]
     pub fn push(&mut self, Headed { head, bytes }: Headed<'_>, mention: Mention) {
         let number = mention.pack().filter(|_| head.is_whole()).unwrap_or_else(|| self.push_unusual(bytes, mention));

@@ -4,7 +4,7 @@
 //! pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) terms count column* blobs (texts attached*)?  or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) dead? terms count column* blobs (texts attached*)?  or nothing at all
 //! terms    = count:u32 term*                                    in order; but in [`FEED`], see `striped`
 //! seqs     = count (distance from the previous)*
 //! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
@@ -17,6 +17,7 @@
 //! blobs    = count length* bytes
 //! texts    = count length* bytes                                see `companions`; from [`WITH_TEXTS`] on
 //! attached = field bytes-of-each seqs(the rows) tag:u32* bytes   from cluster version 10
+//! dead     = the terms of the rows that are killed               see `dead_terms`; from cluster version 11
 //! ```
 //!
 //! A *wide row* has so many values that a node could not hold a copy for each of its groups. Its changes give it only what
@@ -25,6 +26,7 @@
 
 mod attachments;
 mod columns;
+mod dead_terms;
 mod mentions;
 mod striped;
 mod terms;
@@ -40,19 +42,23 @@ use crate::column_places::ColumnPlaces;
 use crate::memtable::WideRow;
 use bytes::Bytes;
 use columns::ColumnWriter;
+use dead_terms::{DeadTerms, DeadTermsWriter};
 use epochal_model::{ColumnId, FieldId, Headed, LogTime, Seq, Signature};
+use epochal_segment::TermTag;
 use epochal_segment::codec::{Reader, damaged, put_varint};
 use epochal_segment::column::ColumnKey;
 use epochal_segment::companions::Text;
 use epochal_segment::interner::Key;
 use mentions::{Mention, Mentions};
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 const VERSION: u8 = 2;
 const WIDE_ROW: u8 = 3;
 const WITH_TEXTS: u8 = 4;
 /// Nor is this. It has texts too, and its terms are [`striped`].
 const FEED: u8 = 5;
+/// This is added to any of those, if the changes have [`dead_terms`].
+const WITH_DEAD_TERMS: u8 = 1 << 6;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 /// Only a column with one value for each row can be constant, so the flag alone is free to mean this.
@@ -67,6 +73,7 @@ const USUAL_COLUMNS: usize = 32;
 pub struct ChangeWriter {
     seqs: Vec<Seq>,
     kills: Vec<Seq>,
+    dead_terms: Option<DeadTermsWriter>,
     terms: Mentions,
     columns: Vec<ColumnWriter>,
     places: ColumnPlaces,
@@ -83,6 +90,13 @@ impl ChangeWriter {
     pub fn with_capacity(rows: usize, terms: usize) -> ChangeWriter {
         let (seqs, kills) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
         ChangeWriter { seqs, kills, terms: Mentions::with_capacity(terms), ..ChangeWriter::default() }
+    }
+
+    /// Promises that each kill will be preceded by a [`dead_term`](Self::dead_term) for every term that its row has in this store.
+    /// Searches then count long lists sooner, and wrongly if one is left out. It is for cluster version 11 and later.
+    pub fn name_dead_terms(&mut self) {
+        assert!(self.kills.is_empty(), "every kill has its terms");
+        self.dead_terms = Some(DeadTermsWriter::with_capacity(self.kills.capacity(), self.terms.capacity() * 2 / 3));
     }
 
     /// Starts a row, to which the next nine methods add. Seqs ascend.
@@ -164,6 +178,15 @@ impl ChangeWriter {
     /// Kills a row of this epoch or an earlier one, if there is such a row. No count changes.
     pub fn kill(&mut self, seq: Seq) {
         self.kills.push(seq);
+        self.dead_terms.iter_mut().for_each(DeadTermsWriter::end_kill);
+    }
+
+    /// Tells of a term of the row that is killed next, if those are [named](Self::name_dead_terms).
+    #[inline(always)]
+    pub fn dead_term(&mut self, term: Headed<'_>) {
+        if let Some(dead_terms) = &mut self.dead_terms {
+            dead_terms.push(term);
+        }
     }
 
     /// Changes a term's count.
@@ -206,12 +229,14 @@ impl ChangeWriter {
         if self.is_empty() {
             return Bytes::new();
         }
-        let estimate = 128 + 8 * self.terms.len() + 40 * self.seqs.len();
+        let estimate = 128 + 10 * self.terms.len() + 40 * self.seqs.len();
         let mut out = Vec::with_capacity(estimate + self.blobs.len() + self.texts.bytes());
-        out.push(version);
+        let dead_terms = self.dead_terms.take().filter(|_| !self.kills.is_empty()).map(|it| (it, self.kills.clone()));
+        out.push(version | if dead_terms.is_some() { WITH_DEAD_TERMS } else { 0 });
         self.kills.sort_unstable();
         put_seqs(&mut out, &self.seqs);
         put_seqs(&mut out, &self.kills);
+        dead_terms.inspect(|(dead_terms, kills)| dead_terms.put(kills, &mut out));
         match version {
             FEED => self.terms.put_striped(&mut out, self.seqs.len()),
             _ => self.terms.put_sorted(&mut out),
@@ -277,6 +302,11 @@ pub fn trace_terms(bytes: &Bytes, mut tell: impl FnMut(&[u8], usize, bool)) -> i
     Ok(())
 }
 
+/// The places of those of some ascending seqs that are within a range.
+pub fn places_within(seqs: &[Seq], range: &Range<Seq>) -> Range<usize> {
+    seqs.partition_point(|&seq| seq < range.start)..seqs.partition_point(|&seq| seq < range.end)
+}
+
 pub fn is_wide_row(bytes: &[u8]) -> bool {
     bytes.first() == Some(&WIDE_ROW)
 }
@@ -286,6 +316,7 @@ pub fn is_wide_row(bytes: &[u8]) -> bool {
 pub struct Changes<'a> {
     pub seqs: Vec<Seq>,
     pub kills: Vec<Seq>,
+    pub dead_terms: Option<DeadTerms<'a>>,
     pub terms: TermChanges,
     pub columns: Vec<ColumnChange<'a>>,
     /// By row. Those past the end are empty.
@@ -333,12 +364,17 @@ impl<'a> Changes<'a> {
         self.wide_rows.iter().find(|&&(place, _)| place >= first)
     }
 
+    /// Each of its kills within some seqs, with the tags of its terms, if those are named.
+    pub fn terms_of_kills(&self, seqs: Range<Seq>) -> impl Iterator<Item = (Seq, impl Iterator<Item = TermTag>)> {
+        places_within(&self.kills, &seqs).map_while(|kill| Some((self.kills[kill], self.dead_terms.as_ref()?.of(kill))))
+    }
+
     fn decode_as(versions: &[u8], bytes: &'a Bytes) -> io::Result<Changes<'a>> {
         let mut reader = Reader(bytes);
         let mut changes = Changes::default();
         match reader.byte() {
             None => Ok(changes),
-            Some(found) if versions.contains(&found) => match changes.read(&mut reader, bytes) {
+            Some(found) if versions.contains(&(found & !WITH_DEAD_TERMS)) => match changes.read(&mut reader, bytes) {
                 Some(()) if reader.0.is_empty() => Ok(changes),
                 _ => Err(damaged(format!("changes are malformed near byte {}", bytes.len() - reader.0.len()))),
             },
@@ -352,8 +388,12 @@ impl<'a> Changes<'a> {
     fn read(&mut self, reader: &mut Reader<'a>, whole: &Bytes) -> Option<()> {
         self.seqs = read_seqs(reader).filter(|seqs| seqs.is_sorted_by(|a, b| a < b) && !seqs.contains(&Seq::MAX))?;
         self.kills = read_seqs(reader)?;
+        if whole[0] & WITH_DEAD_TERMS != 0 {
+            self.dead_terms = Some(DeadTerms::read(reader, self.kills.len())?);
+        }
         let rows = u32::try_from(self.seqs.len()).ok()?;
-        let read_terms = if whole[0] == FEED { TermChanges::read_striped } else { TermChanges::read_sorted };
+        let version = whole[0] & !WITH_DEAD_TERMS;
+        let read_terms = if version == FEED { TermChanges::read_striped } else { TermChanges::read_sorted };
         self.terms = read_terms(reader, rows)?;
         let mut places = ColumnPlaces::default();
         for _ in 0..reader.count()? {
@@ -365,7 +405,7 @@ impl<'a> Changes<'a> {
         for length in (0..blobs).map(|_| reader.count()).collect::<Option<Vec<_>>>()? {
             self.blobs.push(whole.slice_ref(reader.bytes(length)?));
         }
-        if whole[0] >= WITH_TEXTS {
+        if version >= WITH_TEXTS {
             self.texts = TextChanges::read(reader, self.seqs.len())?;
             self.attachments = attachments::read(reader, rows)?;
         }

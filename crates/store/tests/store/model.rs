@@ -110,6 +110,9 @@ impl History {
         let rng = &mut self.rng;
         let table = self.tables.entry(index).or_default();
         let mut writer = ChangeWriter::default();
+        if epoch >= self.upgrade {
+            writer.name_dead_terms();
+        }
         let mut wide_rows = Vec::new();
         let mut counts = Vec::new();
         // Some parts lack columns and blobs altogether.
@@ -152,6 +155,7 @@ impl History {
             // Young rows die most. Some kills name the dead, and some name nobody.
             let age = rng.usize(..seqs.len()) >> rng.u8(..4);
             let seq = seqs[seqs.len() - 1 - age].saturating_sub(u64::from(rng.u8(..8) == 0));
+            table.rows.get(&seq).iter().flat_map(|row| row.terms.keys()).for_each(|it| writer.dead_term(it[..].into()));
             writer.kill(seq);
             if let Some(row) = table.rows.get_mut(&seq).filter(|row| row.died.is_none()) {
                 row.died = Some(epoch);
@@ -219,7 +223,7 @@ impl History {
             for (part, postings) in lists {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
                 found.extend(check_postings(postings, &seqs));
-                check_sieve(snapshot, part, postings, table, &alive);
+                check_sieve(snapshot, part, (term, postings), table, &alive);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -372,12 +376,12 @@ fn check_global_ordinals(snapshot: &Snapshot) {
 fn check_sieve<'a>(
     snapshot: &'a Snapshot,
     part: Part<'a>,
-    postings: Postings<'a>,
+    (term, postings): (&'a [u8], Postings<'a>),
     table: &Table,
     alive: &BTreeMap<Seq, &Row>,
 ) {
     let sieve = Sieve::new(part, postings, None);
-    let mut liveness = Liveness::new(snapshot);
+    let mut liveness = Liveness::new(snapshot, term);
     let mut seqs = Vec::new();
     let mut frequencies = Vec::new();
     postings.decode_all(0..postings.blocks(), &mut seqs);
@@ -402,7 +406,7 @@ fn check_sieve<'a>(
         let places = (0..seqs.len()).filter(|&place| is_wanted(place));
         assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
         assert_eq!(sieve.alive(&wanted), wanted_if(&|place| alive.contains_key(&seqs[place])));
-        assert_eq!(liveness.alive(&sieve, &wanted), sieve.alive(&wanted));
+        assert_eq!(liveness.alive(&sieve, &wanted, true), sieve.alive(&wanted));
         assert_eq!(sieve.repeating(wanted.clone()), wanted_if(&|place| frequencies[place] > 1));
         let some = Vec::from_iter(table.rows.keys().copied().filter(|seq| seq.is_multiple_of(3)));
         assert_eq!(sieve.among(&some, &wanted), wanted_if(&|place| seqs[place].is_multiple_of(3)));

@@ -85,6 +85,7 @@ impl<'a> Feeder<'a> {
         const BATCH: usize = 16;
         let schema = &self.index.schema;
         let mut indexer = Indexer::new(self.index);
+        indexer.name_dead_terms();
         let mut stand_in = (self.stores() > self.held.len()).then(ChangeWriter::default);
         let mut buffers: [(String, Analysis, Analysis); BATCH] = Default::default();
         let mut indexing = Duration::ZERO;

@@ -1,0 +1,130 @@
+//! A bit for each posting of a long list, which tells whether it was alive at one epoch.
+//!
+//! Searches fill them in, a superblock at a time. One that wants few of its postings would lose by finding out about all, so
+//! that waits until the searches of that superblock have together spent a good part of what it takes.
+
+use crate::checked::Checked;
+use crate::codec::prefetch;
+use crate::mask::Entry;
+use crate::tuning::counting::{POSTINGS_PER_BLOCK_DECODED, SPENT_BEFORE_LEARNING};
+use crate::{BLOCK, Mask, Masks, SUPERBLOCK};
+
+const POSTINGS: usize = SUPERBLOCK * BLOCK;
+const MASKS_PER_LINE: usize = 64 / size_of::<Mask>();
+const SUPERBLOCKS_AHEAD: usize = 4;
+
+pub struct LiveMasks {
+    superblocks: Vec<Superblock>,
+    postings: usize,
+    knows_any: bool,
+}
+
+#[derive(Clone)]
+enum Superblock {
+    /// With the [cost](cost_of_asking) of what searches have asked about it.
+    Unknown(u32),
+    Known(Checked<Box<[Mask; SUPERBLOCK]>>),
+}
+
+/// What the masks tell of some postings.
+#[derive(Default)]
+pub struct Sifted {
+    pub alive: Masks,
+    /// The live bitmap must be asked about these,
+    pub unknown: Masks,
+    /// and about these whole superblocks, whose answers the masks are then to [learn](LiveMasks::learn).
+    pub to_learn: Masks,
+}
+
+/// What it takes to ask the live bitmap about some postings, in those of a dense stretch.
+pub fn cost_of_asking(postings: &[Entry]) -> usize {
+    postings.iter().map(|(_, mask)| POSTINGS_PER_BLOCK_DECODED + mask.count_ones() as usize).sum()
+}
+
+impl LiveMasks {
+    pub fn new(postings: usize) -> LiveMasks {
+        LiveMasks { superblocks: vec![Superblock::Unknown(0); postings.div_ceil(POSTINGS)], postings, knows_any: false }
+    }
+
+    /// The most memory that those of so many postings come to take.
+    pub fn most_bytes(postings: usize) -> usize {
+        postings.div_ceil(POSTINGS) * (size_of::<Superblock>() + size_of::<[Mask; SUPERBLOCK]>())
+    }
+
+    pub fn knows_any(&self) -> bool {
+        self.knows_any
+    }
+
+    /// The postings that `may_have_lived` are dead by the masks' epoch, but perhaps not by the search's.
+    pub fn sift(&mut self, wanted: &Masks, may_have_lived: &Masks) -> Sifted {
+        let mut sifted = Sifted { alive: Masks::like(wanted), ..Sifted::default() };
+        let mut ahead = wanted.by_superblock();
+        ahead.by_ref().take(SUPERBLOCKS_AHEAD).for_each(|(number, _)| self.prefetch(number));
+        for (number, entries) in wanted.by_superblock() {
+            ahead.next().inspect(|&(number, _)| self.prefetch(number));
+            let blocks = entries.iter().map(|&(block, mask)| (block as usize, mask));
+            match &mut self.superblocks[number] {
+                Superblock::Known(masks) => {
+                    let masks = masks.get();
+                    blocks.for_each(|(block, mask)| sifted.alive.push(block, mask & masks[block % SUPERBLOCK]));
+                }
+                Superblock::Unknown(spent) => {
+                    *spent = spent.saturating_add(cost_of_asking(entries) as u32);
+                    let all = number * POSTINGS..self.postings.min((number + 1) * POSTINGS);
+                    let cost_of_all = all.len() + POSTINGS_PER_BLOCK_DECODED * all.len().div_ceil(BLOCK);
+                    match *spent as f32 >= SPENT_BEFORE_LEARNING * cost_of_all as f32 {
+                        true => sifted.to_learn.add_places(all),
+                        false => blocks.for_each(|(block, mask)| sifted.unknown.push(block, mask)),
+                    }
+                }
+            }
+        }
+        sifted.unknown = sifted.unknown | ((may_have_lived & wanted) - &sifted.to_learn);
+        sifted
+    }
+
+    /// Takes in which postings of some whole superblocks are alive at its epoch.
+    pub fn learn(&mut self, asked: &Masks, alive: &Masks) {
+        let mut mask_of = alive.finder();
+        for (number, _) in asked.by_superblock() {
+            let masks = std::array::from_fn(|block| mask_of(number * SUPERBLOCK + block));
+            (self.superblocks[number], self.knows_any) = (Superblock::Known(Checked::new(masks.into())), true);
+        }
+    }
+
+    /// Takes note that the postings at some ascending places have died.
+    pub fn remove(&mut self, places: &[usize]) {
+        let mut ahead = places.iter().map(|place| place / POSTINGS);
+        for places in places.chunk_by(|a, b| a / POSTINGS == b / POSTINGS) {
+            ahead.nth(places.len()).inspect(|&number| self.prefetch(number));
+            let Superblock::Known(masks) = &mut self.superblocks[places[0] / POSTINGS] else { continue };
+            masks.update(|masks| places.iter().for_each(|at| masks[at / BLOCK % SUPERBLOCK] &= !(1 << (at % BLOCK))));
+        }
+    }
+
+    #[inline]
+    fn prefetch(&self, superblock: usize) {
+        if let Superblock::Known(masks) = &self.superblocks[superblock] {
+            (0..SUPERBLOCK).step_by(MASKS_PER_LINE).for_each(|block| prefetch(&masks.unchecked()[..], block));
+        }
+    }
+}
+
+#[test]
+fn a_flipped_mark_of_a_live_posting_is_not_served() {
+    let (mut masks, all) = (LiveMasks::new(POSTINGS), Masks::at(0..POSTINGS));
+    masks.learn(&all, &all);
+    let Superblock::Known(known) = &mut masks.superblocks[0] else { panic!("it has been learnt") };
+    known.tamper()[3] ^= 2;
+    assert!(crate::Damage::catch(|| masks.sift(&all, &Masks::NONE)).is_err());
+    assert!(crate::Damage::catch(|| masks.remove(&[9])).is_err());
+}
+
+#[test]
+fn a_superblock_is_learnt_once_its_searches_have_spent_enough() {
+    let mut masks = LiveMasks::new(2 * POSTINGS);
+    let few = Masks::at(POSTINGS..POSTINGS + BLOCK);
+    let asks = (1..100).find(|_| !masks.sift(&few, &Masks::NONE).to_learn.is_empty());
+    assert_eq!(asks, Some((SPENT_BEFORE_LEARNING * SUPERBLOCK as f32) as i32));
+    assert_eq!(masks.sift(&Masks::at(0..POSTINGS), &Masks::NONE).to_learn, Masks::at(0..POSTINGS));
+}
