@@ -8,6 +8,7 @@ use epochal_api::route::MoreEndpoints;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{Gateway, Guesses, Phase, ReplicaUsage, SearchTimes};
 use epochal_model::{NodeState, NodeStatus, Progress, SetProgress, Status, TableUsage, Usage};
+use epochal_platform::StepTimes;
 use futures::future::join;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
@@ -25,6 +26,7 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, more: &dyn MoreEndp
     let gauges = Gauges(Registry::new());
     gauges.of_gateway(request.gateway);
     gauges.of_searches(request.gateway.search_times());
+    gauges.of_steps(request.gateway.host().step_times());
     gauges.of_guesses(request.gateway.guesses());
     let help =
         "Failures of the snapshots, restores and continuous backups that it has run, and damage that they have found.";
@@ -80,6 +82,13 @@ impl Gauges {
                 seconds([which, phase.name()], time.as_secs_f64());
             }
         }
+    }
+
+    fn of_steps(&self, StepTimes { elapsed, cpu_time }: StepTimes) {
+        let help = "For how long steps have run on this node's groups, by the wall clock and in CPU time. It is from a sample.";
+        let seconds = self.counters("step_seconds_total", help, ["clock"]);
+        seconds(["wall"], elapsed.as_secs_f64());
+        seconds(["cpu"], cpu_time.as_secs_f64());
     }
 
     fn of_guesses(&self, Guesses { right, wrong }: Guesses) {

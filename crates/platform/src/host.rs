@@ -39,6 +39,7 @@ pub struct Host {
     pub(crate) is_draining: Arc<AtomicBool>,
     pub(crate) disk_claims: Arc<DiskClaims>,
     pub(crate) nodes_on_machine: Arc<AtomicUsize>,
+    pub(crate) steps: Arc<crate::step_times::Sampled>,
 }
 
 impl Host {
@@ -76,6 +77,7 @@ impl Host {
             is_draining: Arc::default(),
             disk_claims: Arc::default(),
             nodes_on_machine: Arc::default(),
+            steps: Arc::default(),
         }
     }
 

@@ -26,6 +26,7 @@ mod shares;
 mod side_by_side;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod step_times;
 mod system;
 mod time_taken;
 pub mod tls;
@@ -44,6 +45,7 @@ pub use real::{allowed_cores, pin_workers_to};
 pub use real::{close_to_others, make_files_private, runtime_within, share_disk_through, uptime};
 pub use shares::{Share, Shares};
 pub use side_by_side::SideBySide;
+pub use step_times::StepTimes;
 pub use time_taken::TimeTaken;
 pub use token_bucket::TokenBucket;
 pub use wal::{Stretch, Wal};

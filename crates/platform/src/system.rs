@@ -34,6 +34,10 @@ pub(crate) trait Process: Send + Sync {
         Duration::ZERO
     }
     fn now(&self) -> Duration;
+    /// For how long the calling thread has kept a core busy. In a simulation, work takes no time.
+    fn thread_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn wall_clock(&self) -> Duration;
     fn random(&self) -> u64;
     /// See [`Host::expose`](crate::Host::expose).

@@ -49,8 +49,12 @@ impl TimeTaken {
     }
 }
 
+pub(crate) fn thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
 fn read_cpu_time(now: Instant) -> (Instant, Duration) {
-    let reading = (now, Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default());
+    let reading = (now, thread_cpu_time());
     READING.set(Some(reading));
     reading
 }

@@ -136,6 +136,10 @@ impl Process for RealProcess {
         uptime()
     }
 
+    fn thread_cpu_time(&self) -> Duration {
+        crate::time_taken::thread_cpu_time()
+    }
+
     fn wall_clock(&self) -> Duration {
         // Through the C library, where the fault tests can falsify it.
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()

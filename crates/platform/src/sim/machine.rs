@@ -143,6 +143,7 @@ impl Machine {
             disk_claims: Default::default(),
             nodes_on_machine: Default::default(),
             damage_found: Arc::default(),
+            steps: Arc::default(),
         }
     }
 

@@ -172,7 +172,8 @@ impl Running<'_> {
         // Each stretch of the step's work is a read of the store, which damage or huge arrays may cut short.
         let mut advance = |cx: &mut Context| {
             let time = if self.is_long() { self.deadline.left() } else { MAX_SHORT_STRETCH };
-            match read_within(time, || replica.store.read(|| step.as_mut().poll(cx))) {
+            let stretch = || read_within(time, || replica.store.read(|| step.as_mut().poll(cx)));
+            match replica.host.count_as_step(stretch) {
                 Ok(Ok(Poll::Ready(answer))) => Poll::Ready(Ok(answer)),
                 Ok(Ok(Poll::Pending)) => {
                     // Parts of a step run side by side. One may have left a slot here that another, or its probe, is waiting for.
