@@ -95,6 +95,8 @@ shortcuts! {
     SomeFacetsByRows,
     /// Postings are skipped by a bound of their scores. The best must come first, and the weights must be known.
     PrunedByScore,
+    /// Likewise all of a superblock but some of its champions. The driver must be the only word whose frequencies the bound goes by.
+    Impacts,
     /// Postings are skipped by their numbers. That field must be the first key of the order.
     PrunedByField,
     /// A filter bounds the field that is sorted by. No row of the part may have several values.

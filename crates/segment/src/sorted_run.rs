@@ -9,6 +9,7 @@
 
 use super::dictionary::{self, Dictionary, Entry, LOOKUP_STEPS};
 use super::file::Soundness;
+use super::impacts::ImpactCache;
 use super::letters::TermsInMemory;
 use super::live_postings::LivePostings;
 use super::ordinal_maps::OrdinalMaps;
@@ -50,6 +51,7 @@ pub struct Header {
     pub live_postings: LivePostings,
     pub ordinal_maps: OrdinalMaps,
     pub terms_in_memory: TermsInMemory,
+    pub impacts: ImpactCache,
 }
 
 pub struct Slab {
@@ -79,8 +81,8 @@ impl Header {
     }
 
     fn new(id: u64, is_own: bool, rows: Arc<Rows>) -> Header {
-        let (live_postings, ordinal_maps, terms_in_memory) = Default::default();
-        Header { id, is_own, rows, live_postings, ordinal_maps, terms_in_memory }
+        let (live_postings, ordinal_maps, terms_in_memory, impacts) = Default::default();
+        Header { id, is_own, rows, live_postings, ordinal_maps, terms_in_memory, impacts }
     }
 }
 

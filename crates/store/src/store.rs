@@ -67,7 +67,7 @@ pub(crate) struct Shared {
     pub vocabulary_room: Arc<Room>,
     pub word_lists: Arc<WordLists>,
     allowance: Arc<Allowance>,
-    /// For the copies of columns, which could take any amount.
+    /// For the copies of columns and the impacts of lists, which last as long as their files and could take any amount.
     allowance_for_copies: Arc<Allowance>,
     /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
     pub writer: Mutex<Writer>,
@@ -336,7 +336,8 @@ impl Store {
             both.map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
         table.segments.iter().for_each(|settled| settled.segment.rows.allow_copies(&self.0.allowance_for_copies));
-        let of = |table| Snapshot::new(table, epoch, self.0.allowance.clone(), (self.0.word_lists.clone(), index));
+        let allowances = || [&self.0.allowance, &self.0.allowance_for_copies].map(Arc::clone);
+        let of = |table| Snapshot::new(table, epoch, allowances(), (self.0.word_lists.clone(), index));
         let both = || {
             let mut snapshot = of(table);
             snapshot.vectors = vectors.map(|table| of(table).into());

@@ -11,6 +11,7 @@ mod fetched;
 mod filter_cache;
 mod gather;
 mod guesses;
+mod impacts;
 mod nearest;
 mod newest;
 mod occurrences;

@@ -13,7 +13,7 @@ use crate::shortcut::Shortcut;
 use crate::step::Pass;
 use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
 use epochal_model::{ColumnId, Nearness, Seq, SortBy, SortKey, number};
-use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK};
+use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot};
 use std::ops::{Range, RangeInclusive};
 
 /// Some consecutive blocks of one superblock, and the best key that a posting in them can have.
@@ -47,8 +47,9 @@ impl<'a> Pruner<'a> {
         Pruner { by, ceiling, allowed, scores: None }
     }
 
-    pub fn set_score(&mut self, pass: &Pass, score: &Score, tests: &[ListTest]) {
-        self.scores = order::is_led_by_score(&pass.goal.sort).then(|| ScoreBounds::new(self.by, pass, score, tests));
+    pub fn set_score(&mut self, snapshot: &'a Snapshot, pass: &Pass, score: &Score, tests: &[ListTest]) {
+        let bounds = || ScoreBounds::new(snapshot, self.by, pass, score, tests);
+        self.scores = order::is_led_by_score(&pass.goal.sort).then(bounds);
     }
 
     /// Cuts some blocks of one of the driver's lists into their superblocks.

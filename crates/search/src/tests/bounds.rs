@@ -8,6 +8,7 @@ use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
 use crate::Limits;
+use crate::shortcut::Shortcut;
 use epochal_compat::ClusterVersion;
 use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term, Value};
 use epochal_platform::sim::World;
@@ -253,6 +254,42 @@ fn no_reissue_moves_a_hit_whose_ties_go_by_seq_no() {
                     assert!(found.hits.iter().map(|hit| &hit.sort).eq(before.iter().map(|hit| &hit.sort)));
                 }
             }
+        });
+    }
+}
+
+/// Its lists have several superblocks. The first searches work out some of their impacts, and later ones go by those at other epochs.
+#[test]
+fn searches_of_one_word_in_long_lists_are_exact() {
+    const MANY: usize = 7 * LISTINGS;
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut shop = Shop::new(seed);
+            let mut cluster = Cluster::start(&world, schema(), 2, 240, 1 << 20).await;
+            for first in (0..MANY).step_by(LISTINGS / 2) {
+                let ids = first..first + LISTINGS / 2;
+                let is_pinned = ids.end == MANY;
+                cluster.write(Vec::from_iter(ids.map(|id| (id.to_string(), Some(shop.listing())))), is_pinned).await;
+            }
+            let mut with_impacts = 0;
+            for round in 0..6 {
+                if round == 3 {
+                    shop.split_a_term(&mut cluster).await;
+                }
+                let edit = |_| (shop.random.rng.usize(..MANY).to_string(), (!shop.one_in(4)).then(|| shop.listing()));
+                cluster.write(Vec::from_iter((0..1000).map(edit)), false).await;
+                for _ in 0..15 {
+                    let (must, filter) = (shop.words(&[1]), Vec::from_iter(shop.one_in(2).then(|| shop.filter())));
+                    let mut search =
+                        Search { query: Query::Bool(Bool { must, filter, ..Bool::default() }), ..shop.search() };
+                    (search.sort[0], search.size) =
+                        (SortKey::new(SortBy::Score, true), shop.random.pick(&[1, 10, 40, 300]));
+                    let epoch = shop.random.pick(&cluster.readable_epochs());
+                    let (_, traffic) = cluster.check(Limits::NORMAL, epoch, &search).await;
+                    with_impacts += usize::from(traffic.shortcuts.contains(&Shortcut::Impacts));
+                }
+            }
+            assert!(with_impacts >= 20, "only {with_impacts} searches went by impacts");
         });
     }
 }

@@ -172,6 +172,17 @@ impl<'a> Postings<'a> {
         }
     }
 
+    /// Starts loading a few blocks.
+    #[inline]
+    pub(super) fn prefetch_blocks(&self, blocks: impl Iterator<Item = usize> + Clone) {
+        if let Of::Segment(list) = self.of
+            && list.len > BLOCK
+        {
+            blocks.clone().for_each(|block| list.prefetch_skips(block));
+            blocks.for_each(|block| list.prefetch_block(block));
+        }
+    }
+
     /// Starts loading the first of its [attachments](Self::attachments).
     pub fn prefetch_attachments(&self) {
         self.payload().inspect(Payload::prefetch_attachments);

@@ -15,6 +15,8 @@ use std::ops::Range;
 
 /// So many seqs are looked up in a block in the time that one of its postings is looked up among them.
 const SEQS_PER_POSTING: usize = 4;
+/// The cache misses of so many blocks are started together.
+const BLOCKS_AT_ONCE: usize = 16;
 
 /// One term's postings in one part. Each method looks only at the postings that are `wanted`, and starts the cache misses of
 /// many before it waits for one. So the more it is given at a time, the less each costs.
@@ -25,7 +27,7 @@ pub struct Sieve<'a> {
     /// The list.
     pub postings: Postings<'a>,
     /// That of the term.
-    field: Option<FieldId>,
+    pub(super) field: Option<FieldId>,
 }
 
 impl<'a> Sieve<'a> {
@@ -151,7 +153,10 @@ impl<'a> Sieve<'a> {
 
     /// Appends their frequencies.
     pub fn append_frequencies(&self, wanted: &Masks, frequencies: &mut Vec<u32>) {
-        wanted.blocks().for_each(|(block, mask)| self.postings.frequencies(block, mask, frequencies));
+        for some in wanted.entries().chunks(BLOCKS_AT_ONCE) {
+            self.postings.prefetch_blocks(some.iter().map(|&(block, _)| block as usize));
+            some.iter().for_each(|&(block, mask)| self.postings.frequencies(block as usize, mask, frequencies));
+        }
     }
 
     /// Each posting's value in a column where no row has several.

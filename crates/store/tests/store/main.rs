@@ -7,6 +7,7 @@ mod damage;
 mod dead_file;
 mod faults;
 mod formats;
+mod impacts;
 mod liveness;
 mod merging;
 mod model;
