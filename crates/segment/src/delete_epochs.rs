@@ -31,6 +31,7 @@ struct Run {
     /// The epoch of its last delete. Nearly every reader is past that, and so needs neither the list nor its lock. It has a
     /// bit of parity, as a [`Delete`] has.
     latest: AtomicU64,
+    /// Oldest first.
     deletes: Mutex<Vec<Delete>>,
 }
 
@@ -81,8 +82,11 @@ impl DeleteEpochs {
     pub fn insert(&self, row: RowId, epoch: Epoch) {
         let run = self.run(row);
         let mut deletes = run.deletes.lock();
-        deletes.push(Delete::new(row, epoch));
-        run.latest.store(evened(run.latest().max(epoch).0, Delete::PARITY_BIT), Relaxed);
+        // Only those that a merge hands over come out of order.
+        let latest = run.latest();
+        let place = if latest <= epoch { deletes.len() } else { deletes.partition_point(|it| it.epoch() <= epoch) };
+        deletes.insert(place, Delete::new(row, epoch));
+        run.latest.store(evened(latest.max(epoch).0, Delete::PARITY_BIT), Relaxed);
     }
 
     /// When a dead row died. If that is forgotten, it is as good as the beginning of time.
@@ -107,7 +111,9 @@ impl DeleteEpochs {
     /// Whether a dead row had died by an epoch.
     #[inline]
     pub fn is_by(&self, row: RowId, epoch: Epoch) -> bool {
-        self.run(row).latest() <= epoch || self.get(row) <= epoch
+        let run = self.run(row);
+        let is_later = |delete: &&Delete| delete.epoch() > epoch;
+        run.latest() <= epoch || !run.deletes.lock().iter().rev().take_while(is_later).any(|it| it.is_of(row))
     }
 
     /// A bit for each row of this one's run that died after an epoch. To ask row by row would walk the list each time.

@@ -4,8 +4,8 @@
 //! makes a test of one posting a cache miss: dearer than a hundred in a segment. So searches make the copies themselves.
 //! A full block never changes, and neither do its rows, so nothing is ever invalidated. The copies go with their memtable.
 
-use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_segment::checked::Checked;
+use super::sliced_block::SlicedBlock;
+use crate::{BLOCK, SUPERBLOCK};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
@@ -31,16 +31,9 @@ pub struct Address {
 
 #[derive(Default)]
 pub struct CachedSuperblock {
-    blocks: [OnceLock<Box<Checked<CachedBlock>>>; SUPERBLOCK],
+    blocks: [OnceLock<SlicedBlock>; SUPERBLOCK],
     /// For each block, how many of its rows searches have had to read.
     rows_read: [AtomicU8; SUPERBLOCK],
-}
-
-#[derive(Hash)]
-pub struct CachedBlock {
-    /// The postings whose rows have a value.
-    pub present: Mask,
-    pub values: [i64; BLOCK],
 }
 
 impl ColumnCache {
@@ -66,7 +59,16 @@ impl ColumnCache {
         // A race loses some of the count, or caches a block twice. Neither matters.
         let rows_read = superblock.rows_read[block].load(Relaxed).saturating_add(rows as u8);
         superblock.rows_read[block].store(rows_read, Relaxed);
-        usize::from(rows_read) >= BLOCK && self.reserve(size_of::<CachedBlock>())
+        usize::from(rows_read) >= BLOCK
+            && self.bytes.load(Relaxed) + SlicedBlock::MAX_BYTES <= self.max_bytes.load(Relaxed)
+    }
+
+    /// Keeps a block, if there is still room.
+    pub fn keep(&self, superblock: &CachedSuperblock, block: usize, values: &[Option<i64>; BLOCK]) {
+        let sliced = SlicedBlock::new(values);
+        if self.reserve(sliced.bytes()) {
+            let _ = superblock.blocks[block].set(sliced);
+        }
     }
 
     fn reserve(&self, bytes: usize) -> bool {
@@ -77,14 +79,8 @@ impl ColumnCache {
 
 impl CachedSuperblock {
     #[inline]
-    pub fn get(&self, block: usize) -> Option<&Checked<CachedBlock>> {
-        self.blocks[block].get().map(Box::as_ref)
-    }
-
-    pub fn set(&self, block: usize, values: &[Option<i64>; BLOCK]) {
-        let present = epochal_segment::mask::passing(values, |value| value.is_some());
-        let cached = CachedBlock { present, values: values.map(Option::unwrap_or_default) };
-        let _ = self.blocks[block].set(Box::new(Checked::new(cached)));
+    pub fn get(&self, block: usize) -> Option<&SlicedBlock> {
+        self.blocks[block].get()
     }
 }
 
@@ -94,18 +90,16 @@ fn a_block_is_cached_once_it_has_been_paid_for_and_while_there_is_room() {
     let address = Address { term: 0, column: 0, superblock: 0 };
     assert!(column_cache.superblock(address).is_none());
 
-    column_cache.follow(SHARE_OF_MEMTABLE * (size_of::<CachedSuperblock>() + 2 * size_of::<CachedBlock>()));
+    column_cache.follow(SHARE_OF_MEMTABLE * (size_of::<CachedSuperblock>() + 2 * SlicedBlock::MAX_BYTES));
     let superblock = column_cache.superblock(address).unwrap();
     assert_eq!([100, 27, 1].map(|rows| column_cache.is_due(&superblock, 0, rows)), [false, false, true]);
-    assert_eq!([1, 2].map(|block| column_cache.is_due(&superblock, block, BLOCK as u32)), [true, false]);
+    let widest = std::array::from_fn(|place| Some(place as i64 - 1));
+    column_cache.keep(&superblock, 0, &widest);
+    for (block, has_room) in [(1, true), (2, false)] {
+        assert_eq!(column_cache.is_due(&superblock, block, BLOCK as u32), has_room);
+        column_cache.keep(&superblock, block, &widest);
+        assert_eq!(superblock.get(block).is_some(), has_room);
+    }
     assert!(column_cache.superblock(address).is_some());
     assert!(column_cache.superblock(Address { term: 1, ..address }).is_none());
-}
-
-#[test]
-fn a_cached_value_that_has_flipped_is_not_served() {
-    let mut superblock = CachedSuperblock::default();
-    superblock.set(0, &[Some(4200); BLOCK]);
-    superblock.blocks[0].get_mut().unwrap().tamper().values[7] ^= 2;
-    assert!(crate::Damage::catch(|| superblock.get(0).unwrap().get().values[7]).is_err());
 }

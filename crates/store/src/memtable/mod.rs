@@ -12,6 +12,7 @@ pub mod column_cache;
 mod dictionary;
 mod flush;
 mod frozen_terms;
+pub mod sliced_block;
 pub mod sorted_terms;
 mod stripes;
 mod terms;

@@ -2,31 +2,24 @@
 //! that goes, and otherwise from the rows.
 
 use super::{Numbers, Sieve};
-use crate::memtable::column_cache::{Address, CachedBlock};
+use crate::memtable::column_cache::Address;
+use crate::memtable::sliced_block::{SlicedBlock, ValueTest};
 use crate::{BLOCK, Mask, SUPERBLOCK};
-use epochal_segment::codec::prefetch;
-use epochal_segment::mask::{self, Masks};
-use epochal_segment::tuning::counting::FEW_POSTINGS;
-
-const VALUES_IN_A_LINE: usize = 8;
+use epochal_segment::mask::Masks;
 
 impl<'a> Sieve<'a> {
-    /// The postings whose value passes a test, in a column where no row has several.
-    #[inline]
-    pub(super) fn test_rows(&self, numbers: Numbers<'a>, wanted: Masks, passes: impl Fn(Option<i64>) -> bool) -> Masks {
+    /// The postings whose value passes a test, or if `or_missing` have none, in a column where no row has several.
+    pub(super) fn test_rows(&self, numbers: Numbers<'a>, wanted: Masks, test: &ValueTest, or_missing: bool) -> Masks {
         let mut passing = Masks::NONE;
-        let rest = self.each_cached(numbers, wanted, &mut |block, wanted, CachedBlock { present, values }| {
-            let by_value = if wanted.count_ones() > FEW_POSTINGS {
-                mask::passing(values, |value| passes(Some(value)))
-            } else {
-                mask::places(wanted).fold(0, |passing, at| passing | Mask::from(passes(Some(values[at]))) << at)
-            };
-            passing.push(block, wanted & (by_value & present | if passes(None) { !present } else { 0 }));
+        let rest = self.each_cached(numbers, wanted, test, |block, wanted, cached| {
+            let (by_value, missing) = cached.test(test, wanted);
+            passing.push(block, by_value | if or_missing { missing } else { 0 });
         });
         if rest.is_empty() {
             return passing;
         }
-        passing | rest.filter(self.read_rows(numbers, &rest).into_iter().map(passes))
+        let values = self.read_rows(numbers, &rest).into_iter();
+        passing | rest.filter(values.map(|value| value.map_or(or_missing, |it| test.passes(it))))
     }
 
     /// Shows, each with its wanted postings, those blocks that have been cached or now are. Returns the wanted postings of
@@ -35,7 +28,8 @@ impl<'a> Sieve<'a> {
         &self,
         numbers: Numbers<'a>,
         wanted: Masks,
-        each: &mut dyn FnMut(usize, Mask, &CachedBlock),
+        test: &ValueTest,
+        mut each: impl FnMut(usize, Mask, &SlicedBlock),
     ) -> Masks {
         // The last block of the list may yet grow.
         let full = self.postings.len() / BLOCK;
@@ -54,7 +48,7 @@ impl<'a> Sieve<'a> {
             let mut due = Masks::NONE;
             for (block, mask) in blocks().filter(|&(block, _)| block < full) {
                 match superblock.get(block % SUPERBLOCK) {
-                    Some(cached) => load(cached.unchecked(), mask),
+                    Some(cached) => cached.prefetch(test),
                     None if memtable.column_cache.is_due(&superblock, block % SUPERBLOCK, mask.count_ones()) => {
                         due.push(block, Mask::MAX);
                     }
@@ -64,24 +58,16 @@ impl<'a> Sieve<'a> {
             if !due.is_empty() {
                 let values = self.read_rows(numbers, &due);
                 for ((block, _), values) in due.blocks().zip(values.as_chunks().0) {
-                    superblock.set(block % SUPERBLOCK, values);
+                    memtable.column_cache.keep(&superblock, block % SUPERBLOCK, values);
                 }
             }
             for (block, mask) in blocks() {
                 match superblock.get(block % SUPERBLOCK) {
-                    Some(cached) => each(block, mask, cached.get()),
+                    Some(cached) => each(block, mask, cached),
                     None => rest.push(block, mask),
                 }
             }
         }
         rest
     }
-}
-
-/// Starts loading the values of the wanted postings.
-#[inline]
-fn load(block: &CachedBlock, wanted: Mask) {
-    prefetch(std::slice::from_ref(&block.present), 0);
-    let is_wanted = |&first: &usize| (wanted >> first) as u8 != 0;
-    (0..BLOCK).step_by(VALUES_IN_A_LINE).filter(is_wanted).for_each(|first| prefetch(&block.values, first));
 }

@@ -4,6 +4,7 @@
 
 use super::columns::Numbers;
 use super::{Part, Postings};
+use crate::memtable::sliced_block::ValueTest;
 use crate::{BLOCK, Mask};
 use epochal_model::{ColumnId, FieldId, Mark, Seq, Signature};
 use epochal_segment::codec::gallop;
@@ -95,7 +96,7 @@ impl<'a> Sieve<'a> {
         let passes = |signature: u64| signature & bits == bits;
         match self.postings.payload() {
             None => match self.signature_column() {
-                Some(column) => self.test_rows(column, wanted, |it| it.is_none_or(|it| passes(it as u64))),
+                Some(column) => self.test_rows(column, wanted, &ValueTest::HasAllOf(bits), true),
                 None => wanted,
             },
             Some(payload) if !payload.contents.has_signatures => wanted,
@@ -121,8 +122,8 @@ impl<'a> Sieve<'a> {
                 return in_plane(&payload, plane, &wanted);
             }
         }
-        let Some(marks) = self.part.numbers(ColumnId::MARKS) else { return Masks::NONE };
-        self.test_rows(marks, wanted, |marks| marks.unwrap_or(0) & mark.bit() != 0)
+        let Some(marks) = self.part.numbers(ColumnId::MARKS).filter(|_| mark.bit() != 0) else { return Masks::NONE };
+        self.test_rows(marks, wanted, &ValueTest::HasAllOf(mark.bit() as u64), false)
     }
 
     /// For each of their blocks, a frequency that none in it is above.

@@ -5,6 +5,7 @@
 //! records, and otherwise from the rows.
 
 use super::{Numbers, Sieve};
+use crate::memtable::sliced_block::ValueTest;
 use crate::{BLOCK, Mask};
 use epochal_segment::column::Bounds;
 use epochal_segment::mask::{self, Masks, Verdict};
@@ -191,7 +192,7 @@ impl<'a> Sieve<'a> {
         let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
         let takes_missing = interval.or_missing && numbers.bounds().missing;
         if takes_missing || self.postings.covers(numbers) || !numbers.may_be_copied() {
-            return self.test_rows(numbers, open, passes);
+            return self.test_rows(numbers, open, &ValueTest::Within(interval.values.clone()), interval.or_missing);
         }
         let (mut seqs, mut rows, mut values) = (Vec::new(), Vec::with_capacity(open.len()), Vec::new());
         self.append_seqs(&open, &mut seqs);
