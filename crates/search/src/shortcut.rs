@@ -105,6 +105,12 @@ shortcuts! {
     Nominees,
     /// Postings are held against a guess at the threshold. They are ranked again unless the true one reaches it.
     Guess,
+    /// Such a guess is made from the codes of the counted matches, which are ranked afterwards.
+    GuessByCodes,
+    /// Or from the bounds of blocks.
+    GuessByBounds,
+    /// A guess was too high, so each list that was held against it is ranked again, whole.
+    RankedAgain,
     /// A window waits for its probes as masks. See `can_defer`.
     Deferred,
     /// A list is fetched in place of probes. It speaks only for the seqs that were fetched.

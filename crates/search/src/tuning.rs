@@ -124,6 +124,17 @@ pub mod guesses {
     pub const SPARE_HITS: f64 = 1.5;
     /// A wrong guess among nominees costs a round, so it is made from at least so many.
     pub const MIN_NOMINEES: usize = 32;
+    /// So many counted matches wait for the first guess. More give a good one by themselves.
+    pub const MAX_POSTPONED: usize = 4 << 10;
+    /// If blocks or superblocks have more than so many of the best postings each, their bounds tell little of the threshold.
+    pub const MAX_BEST_PER_BOUND: f64 = 1.5;
+    /// The bounds of blocks are sampled in at least so many superblocks, and in enough to find so many with some of the best.
+    pub const SAMPLED_SUPERBLOCKS: usize = 12;
+    pub const SAMPLED_BEST_BLOCKS: f64 = 48.0;
+    /// After bounds have given too high a guess, the page is taken to be among so many times as many postings.
+    pub const GROWTH_AFTER_FAILURE: f64 = 5.0;
+    /// The share of the postings that is taken to match if none has been counted.
+    pub const UNKNOWN_MATCH_RATE: f64 = 0.25;
 }
 
 /// What a scan takes its work to cost, and so how often it pauses.

@@ -2,15 +2,17 @@
 //!
 //! A tenth of the postings has about a tenth of the top k. So the key of the match in that place, with a margin, is a far better
 //! threshold for the rest than that of the k-th. A guess decides only what is looked at first: each list that was held against one
-//! which the true threshold has not reached in the end is ranked again.
+//! which the true threshold has not reached in the end is ranked again. A sort by a number has a
+//! [first guess](super::first_guess) before it has any hit.
 
 use super::Peers;
+use super::first_guess::FirstGuess;
 use super::pass::{Execution, Purpose};
 use crate::order::{NormalizedKey, Threshold};
 use crate::shortcut::Shortcut;
 use crate::tuning::guesses::{MIN_NOMINEES, SPARE_HITS, STANDARD_DEVIATIONS};
 
-pub struct Guesses {
+pub struct Guesses<'a> {
     /// The driver's postings within the pass's seqs, and those that the scans have come to.
     pub postings: usize,
     pub passed: usize,
@@ -22,10 +24,11 @@ pub struct Guesses {
     used: Vec<(usize, NormalizedKey)>,
     /// Whether a sample has shown that nominees are to be expected throughout the driver.
     pub are_for_nominees: bool,
+    pub first: FirstGuess<'a>,
 }
 
-impl Guesses {
-    pub fn new(postings: usize) -> Guesses {
+impl<'a> Guesses<'a> {
+    pub fn new(postings: usize, first: FirstGuess<'a>) -> Guesses<'a> {
         Guesses {
             postings,
             passed: 0,
@@ -33,15 +36,18 @@ impl Guesses {
             highest: None,
             used: Vec::new(),
             are_for_nominees: false,
+            first,
         }
     }
 
-    /// Ends the guessing. Gives the lists that may have more hits, given the true threshold.
+    /// Ends the guessing by hits. Gives the lists that may have more hits, given the true threshold.
     pub fn take_wrong(&mut self, threshold: Threshold) -> Vec<usize> {
         (self.passed, self.current) = (self.postings, Threshold::NONE);
         let mut wrong = Vec::from_iter(self.used.drain(..).filter(|it| it.1 > threshold.key).map(|(list, _)| list));
         wrong.sort_unstable();
         wrong.dedup();
+        Shortcut::RankedAgain.note_if(|| !wrong.is_empty());
+        self.first.revise(threshold);
         wrong
     }
 
@@ -62,12 +68,10 @@ impl<P: Peers> Execution<'_, P> {
         let for_nominees =
             guesses.place(self.nominees.k).filter(|_| guesses.are_for_nominees && purpose == Purpose::Nominate);
         let for_nominees = for_nominees.and_then(|place| self.nominees.key_at(place.max(MIN_NOMINEES)));
+        let [for_page, for_nominees] = [for_page, for_nominees].map(|key| key.map(|key| key.min(self.highest_guess())));
+        let guesses = &mut self.guesses;
         guesses.current = Threshold::NONE;
-        if for_page.is_none() && for_nominees.is_none() {
-            return;
-        }
-        let highest = *guesses.highest.get_or_insert_with(|| self.pruner.typical_best(self.reader));
-        if let Some(key) = for_page.map(|key| key.min(highest)) {
+        if let Some(key) = for_page.max(Some(guesses.first.key).filter(|&key| key > NormalizedKey::MIN)) {
             Shortcut::Guess.note();
             guesses.current.key = key;
             match guesses.used.last_mut().filter(|last| last.0 == list) {
@@ -75,9 +79,14 @@ impl<P: Peers> Execution<'_, P> {
                 None => guesses.used.push((list, key)),
             }
         }
-        if let Some(key) = for_nominees.map(|key| key.min(highest)) {
+        if let Some(key) = for_nominees {
             self.nominees.threshold = self.nominees.threshold.max(Threshold { key, seq: 0 });
         }
+    }
+
+    /// No guess from the first matches is higher.
+    pub fn highest_guess(&mut self) -> NormalizedKey {
+        *self.guesses.highest.get_or_insert_with(|| self.pruner.typical_best(self.reader))
     }
 
     /// So many candidates are enough to raise the threshold, or the guess at it.

@@ -9,6 +9,7 @@ mod evaluate;
 mod factors;
 mod fetched;
 mod filter_cache;
+mod first_guess;
 mod gather;
 mod guesses;
 mod impacts;

@@ -12,7 +12,7 @@ use crate::score::Score;
 use crate::shortcut::Shortcut;
 use crate::step::Pass;
 use crate::tuning::scan::{GROWTH, MAX_CANDIDATES};
-use epochal_model::{ColumnId, Nearness, Seq, SortBy, SortKey, number};
+use epochal_model::{ColumnId, Nearness, Seq, SortBy, SortKey, Term, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot};
 use std::ops::{Range, RangeInclusive};
 
@@ -91,6 +91,81 @@ impl<'a> Pruner<'a> {
         let mut left = parts.iter().map(|(_, postings)| postings).sum::<usize>() / 2;
         let is_past_half = |(_, postings): &(_, usize)| left.checked_sub(*postings).map(|less| left = less).is_none();
         parts.into_iter().find(is_past_half).map_or(NormalizedKey::MIN, |(key, _)| key)
+    }
+
+    /// Whether a filter has a say in which values of the column that is sorted by can match.
+    pub fn is_filtered_by_its_column(&self) -> bool {
+        self.allowed.is_some()
+    }
+
+    /// Whether one of the driver's lists has bounds for each block in that column.
+    pub fn has_bounds(&self, (part, postings, _): &(Part<'a>, Postings<'a>, &Term)) -> bool {
+        !part.is_memtable() && self.sorted_numbers(*part).is_some_and(|it| postings.block_bounds(it).is_some())
+    }
+
+    /// The best key of each block of some runs, in such lists.
+    pub fn keys_of_blocks<'r>(
+        &self,
+        runs: impl Iterator<Item = (&'r (Part<'a>, Postings<'a>, &'a Term), &'r Run)>,
+    ) -> Vec<NormalizedKey>
+    where
+        'a: 'r,
+    {
+        let runs = Vec::from_iter(runs.filter_map(|((part, postings, _), run)| {
+            let (bounds, blocks) =
+                (postings.block_bounds(self.sorted_numbers(*part)?)?, run.start as usize..run.end as usize);
+            bounds.prefetch(blocks.clone());
+            Some((bounds, blocks))
+        }));
+        let mut keys = Vec::with_capacity(runs.len() * SUPERBLOCK);
+        runs.into_iter().for_each(|(bounds, blocks)| bounds.each(blocks, |_, it| keys.push(self.best_within(it))));
+        keys
+    }
+
+    /// The codes that some postings have in the column that is sorted by. There are none unless the list has codes of a byte.
+    pub fn codes(&self, list: &DriverList<'a>, postings: &Masks) -> Vec<u32> {
+        let mut codes = Vec::new();
+        let numbers = self.sorted_numbers(list.sieve.part).filter(|it| it.has_codes_of_a_byte());
+        numbers.inspect(|&numbers| _ = list.sieve.append_codes(numbers, postings, &mut codes));
+        codes
+    }
+
+    /// Starts loading the first of those.
+    pub fn prefetch_codes(&self, list: &DriverList<'a>, postings: &Masks) {
+        self.sorted_numbers(list.sieve.part).inspect(|&numbers| list.sieve.prefetch_codes(numbers, postings));
+    }
+
+    /// Appends the worst key that each of the best of some such codes can stand for, with how often it comes, until those are so many.
+    pub fn append_worst_keys(
+        &self,
+        list: &DriverList<'a>,
+        codes: &[u32],
+        mut wanted: usize,
+        keys: &mut Vec<(NormalizedKey, usize)>,
+    ) {
+        let numbers = self.sorted_numbers(list.sieve.part).filter(|_| !codes.is_empty());
+        let Some(values_of) = numbers.and_then(|it| it.decoder()) else { return };
+        let mut counts = [0u32; 1 << u8::BITS];
+        codes.iter().for_each(|&code| counts[code as u8 as usize] += 1);
+        for place in 0..=u8::MAX {
+            let code = if self.by.descending { u8::MAX - place } else { place };
+            let count = counts[usize::from(code)] as usize;
+            let Some(values) = (count > 0).then(|| values_of(code.into())).flatten() else { continue };
+            let worst = if self.by.descending { *values.start() } else { *values.end() };
+            keys.push((order::number_key(self.by, Some(worst)), count));
+            wanted = wanted.saturating_sub(count);
+            if wanted == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Tells whether a posting with such a code may have a key this high.
+    pub fn code_reaches(&self, list: &DriverList<'a>, least: NormalizedKey) -> impl Fn(u32) -> bool + use<> {
+        let Interval { values, or_missing } = self.interval(least);
+        let codes = self.sorted_numbers(list.sieve.part).and_then(|it| it.possible_codes(&values));
+        let codes = codes.unwrap_or(0..u32::MAX);
+        move |code| codes.contains(&code) | or_missing & (code == 0)
     }
 
     /// The column that its bounds go by.

@@ -258,12 +258,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         let list = &source.list;
         if self.pass.goal.depth > 0 && !matches.is_empty() {
-            self.guess(list.source, Purpose::Rank);
-            let least = self.least_key(list.source, matches.span().end, Purpose::Rank);
-            matches = self.pruner.skim(list, least, matches);
-            matches = self.pruner.competitive(list, &mut self.presence, least, matches);
-            let chosen = Chosen { unfiltered: &Masks::NONE, are_matches: true, are_alive, purpose: Purpose::Rank };
-            self.rank(list, matches, least, chosen).await;
+            let matches = if are_alive { self.postpone(list, matches) } else { matches };
+            self.rank_counted(list, matches, are_alive).await;
         }
         while !open.is_empty() {
             let chosen = Chosen { unfiltered, are_matches: false, are_alive: false, purpose: Purpose::Count };
@@ -271,6 +267,19 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.refine(candidates, Purpose::Count);
             self.pause_if_due().await;
         }
+    }
+
+    /// Ranks matches that the counting scan has found.
+    pub async fn rank_counted(&mut self, list: &DriverList<'a>, mut matches: Masks, are_alive: bool) {
+        if matches.is_empty() {
+            return;
+        }
+        self.guess(list.source, Purpose::Rank);
+        let least = self.least_key(list.source, matches.span().end, Purpose::Rank);
+        matches = self.pruner.skim(list, least, matches);
+        matches = self.pruner.competitive(list, &mut self.presence, least, matches);
+        let chosen = Chosen { unfiltered: &Masks::NONE, are_matches: true, are_alive, purpose: Purpose::Rank };
+        self.rank(list, matches, least, chosen).await;
     }
 
     /// Counts postings that are sure to match if they are alive, and returns those that are.
@@ -342,8 +351,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.pause_if_due().await;
         }
         lists.sort_unstable_by_key(|&(key, place, _)| (key, place));
+        self.guess_by_bounds(cursor, lists.iter().map(|(_, place, own)| (*place, own.clone())), &runs);
+        self.rank_postponed().await;
         // The counting scan has mostly left a threshold to begin with.
-        let mut share = if self.threshold(Purpose::Nominate).key > NormalizedKey::MIN { GROWTH * GROWTH } else { 1 };
+        let least = self.threshold(Purpose::Nominate).key.max(self.guesses.first.key);
+        let mut share = if least > NormalizedKey::MIN { GROWTH * GROWTH } else { 1 };
         for (number, (_, place, own)) in lists.iter().cloned().enumerate() {
             // The first may well leave the others nothing.
             if number % SUPERBLOCK == 1 {

@@ -18,6 +18,7 @@ mod random;
 mod robustness;
 mod scripts;
 mod shortcuts;
+mod sorting;
 mod threads;
 mod thrift;
 mod trees;

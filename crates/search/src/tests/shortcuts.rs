@@ -67,7 +67,7 @@ const FEATURES: &[Feature] = &[
 ];
 
 /// These are for searches that have no other features than some.
-/// Those that have none are for shapes that only [keystrokes](super::keystrokes), [trees](super::trees) and [counting](super::counting) draw.
+/// Those that have none are for shapes that only [keystrokes](super::keystrokes), [trees](super::trees), [sorting](super::sorting) and [counting](super::counting) draw.
 const NARROW: &[(Shortcut, &[&str])] = &[
     (RangesAlone, &["anything", "a pattern", "from"]),
     (NewestOfARange, &["anything", "a pattern", "from"]),
@@ -76,6 +76,9 @@ const NARROW: &[(Shortcut, &[&str])] = &[
     (ReissuesSkipped, &[]),
     (FacetsInTheirFilters, &[]),
     (TallyOfAStretch, &[]),
+    (GuessByCodes, &[]),
+    (GuessByBounds, &[]),
+    (RankedAgain, &[]),
     (Plane, &["anything"]),
 ];
 

@@ -7,7 +7,8 @@ use crate::{Key, RowId};
 use epochal_segment::column::{Bounds, Column, ColumnKey, Shape};
 use epochal_segment::time_limit::count_values;
 use epochal_segment::{Cells, Encoding, Layout, Members, Overflow, RowArray, SourceColumn};
-use std::{cell::Cell, ops::RangeInclusive};
+use std::cell::Cell;
+use std::ops::{Range, RangeInclusive};
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
 /// rows' other columns are in the cache.
@@ -259,6 +260,16 @@ impl<'a> Numbers<'a> {
         let encoding = self.encoding()?;
         let bounds = self.bounds();
         Some(move |code| (code > 0).then(|| encoding.values(bounds, code)))
+    }
+
+    /// Whether those codes have one byte.
+    pub fn has_codes_of_a_byte(&self) -> bool {
+        self.encoding().is_some_and(|encoding| encoding.width() == 1)
+    }
+
+    /// The codes that values in a range can have.
+    pub fn possible_codes(&self, values: &RangeInclusive<i64>) -> Option<Range<u32>> {
+        Some(self.encoding()?.codes(self.bounds(), values).possible)
     }
 
     /// How long lists have its values beside their postings, if they do.

@@ -353,8 +353,9 @@ impl<'a> Postings<'a> {
         postings.blocks().for_each(|(block, mask)| each(block, mask, of_part));
     }
 
+    /// Those of each block, if it has any.
     #[inline]
-    pub(super) fn block_bounds(&self, numbers: Numbers<'a>) -> Option<ListBounds<'a>> {
+    pub fn block_bounds(&self, numbers: Numbers<'a>) -> Option<ListBounds<'a>> {
         let Of::Segment(list) = self.of else { return None };
         list.bounds(numbers.key())
     }

@@ -141,7 +141,7 @@ impl<'a> Sieve<'a> {
     /// The postings with the highest codes in a column, or the lowest: as few as are at least so many. `None` unless the list has
     /// codes of one byte.
     pub fn leading(&self, numbers: Numbers<'a>, highest: bool, wanted: &Masks, at_least: usize) -> Option<Masks> {
-        let codes = self.codes(numbers).filter(|_| numbers.encoding().is_some_and(|it| it.width() == 1))?;
+        let codes = self.codes(numbers).filter(|_| numbers.has_codes_of_a_byte())?;
         let mut counts = [0; 1 << u8::BITS];
         self.count_codes(numbers, wanted, &mut counts);
         let mut taken = 0;
@@ -171,6 +171,14 @@ impl<'a> Sieve<'a> {
     /// its ordinal, and that of no value is 0.
     pub fn append_codes(&self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {
         self.codes(numbers).inspect(|codes| codes.append(wanted, out)).is_some()
+    }
+
+    /// Starts loading those of the first few blocks.
+    pub fn prefetch_codes(&self, numbers: Numbers<'a>, wanted: &Masks) {
+        let Some(Codes { payload, stride }) = self.codes(numbers) else { return };
+        for (block, mask) in wanted.blocks().take(AHEAD) {
+            payload.file.prefetch_line(stride.first_bit((block * BLOCK) as u32 + mask.trailing_zeros()) / 8);
+        }
     }
 
     #[inline]

@@ -1,0 +1,181 @@
+//! Makes the first [guess](super::guesses) of a sort by a number, before any value has been read.
+//!
+//! A match whose value is read costs ten cache misses, and without a threshold most of the first ones enter the page only to be
+//! pushed out again. Two things tell where the page will end at far less cost:
+//!
+//! - **The codes of the matches that were counted.** These are *postponed*, and ranked when the counting scan has ended.
+//! - **The bounds of the lists.** The count tells what share of the postings the page is among, so some share of the blocks or
+//!   superblocks has one of those. That holds only if the condition has nothing to do with the order, so after a failure the share
+//!   is taken to be larger, and after another the bounds are not asked again.
+
+use super::Peers;
+use super::pass::{Execution, Purpose};
+use super::pruning::Run;
+use super::scan::Cursor;
+use super::window::DriverList;
+use crate::condition::Condition;
+use crate::order::{NormalizedKey, Threshold};
+use crate::shortcut::Shortcut;
+use crate::tuning::guesses::{
+    GROWTH_AFTER_FAILURE, MAX_BEST_PER_BOUND, MAX_POSTPONED, SAMPLED_BEST_BLOCKS, SAMPLED_SUPERBLOCKS, SPARE_HITS,
+    STANDARD_DEVIATIONS, UNKNOWN_MATCH_RATE,
+};
+use crate::tuning::scan::LIVE_SHARE;
+use epochal_store::{BLOCK, Masks, SUPERBLOCK};
+use std::cmp::Reverse;
+use std::ops::Range;
+
+pub struct FirstGuess<'a> {
+    /// What all lists are held against.
+    pub key: NormalizedKey,
+    /// The one that the codes gave, which is seldom too high.
+    by_codes: NormalizedKey,
+    by_bounds: ByBounds,
+    /// Live matches that have been counted and not ranked. It is `None` once no more may wait.
+    postponed: Option<Vec<(DriverList<'a>, Masks)>>,
+    room: usize,
+}
+
+/// How far the guesses by bounds have come. Two states have the share of the postings that the page is taken to be among.
+#[derive(Clone, Copy)]
+enum ByBounds {
+    Untried,
+    Tried(f64),
+    Due(f64),
+    Done,
+}
+
+impl FirstGuess<'_> {
+    pub fn new(applies: bool) -> Self {
+        FirstGuess {
+            key: NormalizedKey::MIN,
+            by_codes: NormalizedKey::MIN,
+            by_bounds: if applies { ByBounds::Untried } else { ByBounds::Done },
+            postponed: applies.then(Vec::new),
+            room: MAX_POSTPONED,
+        }
+    }
+
+    /// Is told the true threshold after all lists have been held against it. If it was too high, the next is lower.
+    pub fn revise(&mut self, threshold: Threshold) {
+        let blames_bounds = self.key > threshold.key.max(self.by_codes);
+        self.by_bounds = match self.by_bounds {
+            ByBounds::Tried(share) if blames_bounds => ByBounds::Due(share * GROWTH_AFTER_FAILURE),
+            _ => ByBounds::Done,
+        };
+        self.key = if blames_bounds { self.by_codes } else { NormalizedKey::MIN };
+        self.by_codes = self.key;
+    }
+}
+
+impl<'a, P: Peers> Execution<'a, P> {
+    /// Puts off ranking some live matches. It gives them back if they cannot wait, or are too many.
+    pub fn postpone(&mut self, list: &DriverList<'a>, matches: Masks) -> Masks {
+        let FirstGuess { postponed: Some(postponed), room, .. } = &mut self.guesses.first else { return matches };
+        let Some(left) = room.checked_sub(matches.len()) else {
+            *room = 0;
+            return matches;
+        };
+        *room = left;
+        self.pruner.prefetch_codes(list, &matches);
+        postponed.push((list.clone(), matches));
+        Masks::NONE
+    }
+
+    /// Ranks those that have been put off. No others are afterwards.
+    pub async fn rank_postponed(&mut self) {
+        let Some(postponed) = self.guesses.first.postponed.take() else { return };
+        let codes = Vec::from_iter(postponed.iter().map(|(list, matches)| self.pruner.codes(list, matches)));
+        if let Some(key) = self.guess_by_codes(postponed.iter().map(|(list, _)| list).zip(&codes)) {
+            Shortcut::GuessByCodes.note();
+            let first = &mut self.guesses.first;
+            (first.by_codes, first.key) = (key, key.max(first.key));
+        }
+        for ((list, mut matches), codes) in postponed.into_iter().zip(codes) {
+            // This takes note that the list has been held against the guess.
+            self.guess(list.source, Purpose::Rank);
+            if !codes.is_empty() {
+                let is_competitive = self.pruner.code_reaches(&list, self.guesses.current.key);
+                matches = matches.filter(codes.into_iter().map(is_competitive));
+            }
+            self.rank_counted(&list, matches, true).await;
+        }
+    }
+
+    fn guess_by_codes<'l>(
+        &mut self,
+        lists: impl Iterator<Item = (&'l DriverList<'a>, &'l Vec<u32>)>,
+    ) -> Option<NormalizedKey>
+    where
+        'a: 'l,
+    {
+        let (depth, mut best) = (self.pass.goal.depth, Vec::new());
+        lists.for_each(|(list, codes)| self.pruner.append_worst_keys(list, codes, depth, &mut best));
+        best.sort_unstable_by_key(|&(key, _)| Reverse(key));
+        let key_at = |place: usize| {
+            let mut passed = 0;
+            best.iter().find_map(|&(key, matches)| {
+                passed += matches;
+                (passed >= place).then_some(key)
+            })
+        };
+        let likely = self.guesses.place(depth).and_then(key_at);
+        key_at(depth).max(likely.map(|key| key.min(self.highest_guess())))
+    }
+
+    /// Is shown what a ranking scan from a cursor is about to go through: each list by its place, with its own of the runs.
+    pub fn guess_by_bounds(
+        &mut self,
+        cursor: Cursor,
+        lists: impl Iterator<Item = (usize, Range<usize>)>,
+        runs: &[Run],
+    ) {
+        let (of_postings, next) = match self.guesses.first.by_bounds {
+            ByBounds::Untried => {
+                self.share_of_page(cursor).map_or((1.0, ByBounds::Done), |it| (it, ByBounds::Tried(it)))
+            }
+            ByBounds::Due(share) => (share, ByBounds::Done),
+            ByBounds::Tried(_) | ByBounds::Done => return,
+        };
+        self.guesses.first.by_bounds = next;
+        if of_postings * BLOCK as f64 > MAX_BEST_PER_BOUND {
+            return;
+        }
+        let bounded = lists.filter(|&(place, _)| self.pruner.has_bounds(&self.reader.postings[place]));
+        let runs = Vec::from_iter(bounded.flat_map(|(place, own)| runs[own].iter().map(move |run| (place, run))));
+        // That of the stretches of so many postings which have any of the best.
+        let share_with_any = |postings: usize| 1.0 - (-of_postings * postings as f64).exp();
+        let (mut keys, stretches, share);
+        if of_postings * (SUPERBLOCK * BLOCK) as f64 <= MAX_BEST_PER_BOUND {
+            keys = Vec::from_iter(runs.iter().map(|(_, run)| run.best_key));
+            let blocks: u32 = runs.iter().map(|(_, run)| run.end - run.start).sum();
+            (stretches, share) = (f64::from(blocks) / SUPERBLOCK as f64, share_with_any(SUPERBLOCK * BLOCK));
+        } else {
+            share = share_with_any(BLOCK);
+            let wanted = SAMPLED_SUPERBLOCKS.max((SAMPLED_BEST_BLOCKS / share) as usize / SUPERBLOCK);
+            let sample = runs.iter().step_by((runs.len() / wanted).max(1));
+            keys = self.pruner.keys_of_blocks(sample.map(|&(place, run)| (&self.reader.postings[place], run)));
+            stretches = keys.len() as f64;
+        }
+        let place = (share * stretches) as usize;
+        if place < keys.len() {
+            Shortcut::GuessByBounds.note();
+            let (_, &mut key, _) = keys.select_nth_unstable_by_key(place, |&key| Reverse(key));
+            self.guesses.first.key = key.max(self.guesses.first.key);
+        }
+    }
+
+    /// The share of the postings that the page is likely to be among, if the condition has nothing to do with the order.
+    fn share_of_page(&self, cursor: Cursor) -> Option<f64> {
+        let is_decided = self.sample_len == 0 && self.probed.iter().all(|&probed| probed == 0);
+        (is_decided && !self.pruner.is_filtered_by_its_column()).then_some(())?;
+        let (count, postings) = (self.counters.total.count() as f64, self.guesses.postings as f64);
+        let matches = match self.guesses.postings.saturating_sub(self.postings_left(cursor)) {
+            0 if self.pass.condition == Condition::TRUE => LIVE_SHARE * postings,
+            0 => UNKNOWN_MATCH_RATE * postings,
+            counted => count * postings / counted as f64,
+        };
+        let depth = self.pass.goal.depth as f64;
+        Some((depth + STANDARD_DEVIATIONS * depth.sqrt() + SPARE_HITS) / matches.max(1.0))
+    }
+}
