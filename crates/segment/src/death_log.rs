@@ -70,11 +70,10 @@ impl DeathLog {
     #[inline]
     pub fn push(&mut self, epoch: Epoch, offset: u32, most: usize) {
         if epoch.0 - self.origin.0 >= Death::EPOCHS {
-            self.forget_through(Epoch(epoch.0 - 1));
-            self.origin = self.complete_after;
+            self.forget_through(epoch, 0);
+            self.origin = epoch;
         }
-        let len = self.deaths.len();
-        if len == self.deaths.capacity() && !(len < most && self.resize((2 * len).max(FIRST_CAPACITY).min(most))) {
+        if self.deaths.len() == self.deaths.capacity() && !self.grow(most) {
             let oldest = self.deaths.pop_front().map_or(epoch, |death| self.epoch_of(death));
             self.complete_after = self.complete_after.max(oldest);
         }
@@ -84,11 +83,17 @@ impl DeathLog {
         }
     }
 
-    pub fn forget_through(&mut self, epoch: Epoch) {
-        self.deaths.drain(..self.count_through(epoch));
-        self.complete_after = self.complete_after.max(epoch);
-        if 4 * self.deaths.len().max(FIRST_CAPACITY) < self.deaths.capacity() {
-            self.resize(2 * self.deaths.len());
+    /// Forgets the deaths up to an epoch, except that it keeps the last so many.
+    pub fn forget_through(&mut self, epoch: Epoch, kept: usize) {
+        let Some(most) = self.deaths.len().checked_sub(kept) else { return };
+        let last = self.deaths.drain(..self.count_through(epoch).min(most)).next_back();
+        if let Some(last) = last {
+            self.complete_after = self.complete_after.max(self.epoch_of(last));
+        }
+        let (len, capacity) = (self.deaths.len(), self.deaths.capacity());
+        if 4 * len.max(FIRST_CAPACITY) < capacity {
+            self.deaths.shrink_to(2 * len);
+            self.grant.shrink((capacity - self.deaths.capacity()) * size_of::<Death>());
         }
     }
 
@@ -111,12 +116,12 @@ impl DeathLog {
         Epoch(self.origin.0 + (death.verified() >> u32::BITS))
     }
 
-    fn resize(&mut self, capacity: usize) -> bool {
-        let is_granted = self.grant.resize(capacity * size_of::<Death>());
-        if is_granted {
-            self.deaths.reserve_exact(capacity - self.deaths.len());
-            self.deaths.shrink_to(capacity);
-        }
+    /// Tells whether it has made room for more, when it is full.
+    fn grow(&mut self, most: usize) -> bool {
+        let len = self.deaths.len();
+        let more = len.max(FIRST_CAPACITY).min(most.saturating_sub(len));
+        let is_granted = more > 0 && self.grant.grow(more * size_of::<Death>());
+        self.deaths.reserve_exact(if is_granted { more } else { 0 });
         is_granted
     }
 }
@@ -132,7 +137,7 @@ mod tests {
         let mut answers = 0;
         for (bytes, most) in [(0, 100), (200, 100), (1 << 20, 20), (1 << 20, 1000)] {
             let allowance = Allowance::new(bytes);
-            let mut log = DeathLog::new(Epoch(5), allowance.grant(0).unwrap());
+            let mut log = DeathLog::new(Epoch(5), allowance.empty_grant());
             let (mut all, mut epochs) = (Vec::new(), vec![5]);
             for _ in 0..2000 {
                 let epoch = epochs[epochs.len() - 1] + if rng.u8(..50) == 0 { Death::EPOCHS / 2 } else { 1 };
@@ -144,7 +149,7 @@ mod tests {
                 let mut recent = || epochs[epochs.len().saturating_sub(rng.usize(1..20))];
                 let [a, b, forgotten] = [recent(), recent(), recent()];
                 if epoch.is_multiple_of(64) {
-                    log.forget_through(Epoch(forgotten));
+                    log.forget_through(Epoch(forgotten), rng.usize(..10));
                 }
                 assert!(log.deaths.capacity() <= most.min(bytes / size_of::<Death>()));
                 let Some(places) = log.between(Epoch(a.min(b)), Epoch(a.max(b))) else { continue };
@@ -160,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_flipped_death_is_not_served() {
-        let mut log = DeathLog::new(Epoch(1), Allowance::new(1000).grant(0).unwrap());
+        let mut log = DeathLog::new(Epoch(1), Allowance::new(1000).empty_grant());
         log.push(Epoch(2), 7, 100);
         log.deaths[0].0 ^= 2;
         assert!(crate::Damage::catch(|| log.offsets(0..1)).is_err());

@@ -33,6 +33,8 @@ use std::ops::Range;
 const BLOCKS_AHEAD: usize = 8;
 const SKIPS_AHEAD: usize = 24;
 const OFFSETS_AHEAD: usize = 8;
+/// The last offsets of so many blocks are mostly in one line.
+const NEAR_BLOCKS: usize = 8;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
@@ -376,13 +378,22 @@ impl<'a> List<'a> {
         // list's, so where each will end can be guessed.
         let seqs = self.rows.seqs();
         let blocks_per_offset = self.blocks() as f32 / (seqs.end - seqs.start) as f32;
-        let prefetch_near = |place: usize, block: usize, from: usize| {
-            let guess = block + ((offset(place.min(len - 1)) - offset(from)) as f32 * blocks_per_offset) as usize;
-            self.file.prefetch(self.start + 4 * guess.min(last_block), 1);
+        let guess = |place: usize, (block, from): (usize, u32)| {
+            last_block.min(block + ((offset(place.min(len - 1)) - from) as f32 * blocks_per_offset) as usize)
         };
+        let prefetch_near = |place: usize, found| self.file.prefetch(self.start + 4 * guess(place, found), 1);
+        // The block of the last offset, and that.
+        let mut found = (0, 0);
+        (0..len.min(OFFSETS_AHEAD)).for_each(|place| prefetch_near(place, found));
         while next < len {
-            block = gallop(block, last_block, |block| self.word_near(&mut lasts, block) < offset(next));
-            prefetch_near(next + OFFSETS_AHEAD, block, next);
+            let mut is_before = |block| self.word_near(&mut lasts, block) < offset(next);
+            block = match guess(next, found) {
+                guess if guess < block + NEAR_BLOCKS => gallop(block, last_block, is_before),
+                guess if is_before(guess - 1) => gallop(guess, last_block, is_before),
+                guess => guess - 1 - gallop(0, guess - 1 - block, |back| !is_before(guess - 2 - back)),
+            };
+            found = (block, offset(next));
+            prefetch_near(next + OFFSETS_AHEAD, found);
             self.file.prefetch(self.start + 4 * (self.blocks() + block), 1);
             next = match block < last_block {
                 true => {

@@ -7,16 +7,19 @@ use crate::checked::Checked;
 use crate::codec::prefetch;
 use crate::mask::Entry;
 use crate::tuning::counting::{POSTINGS_PER_BLOCK_DECODED, SPENT_BEFORE_LEARNING};
-use crate::{BLOCK, Mask, Masks, SUPERBLOCK};
+use crate::{BLOCK, Grant, Mask, Masks, SUPERBLOCK};
 
 const POSTINGS: usize = SUPERBLOCK * BLOCK;
+const KNOWN_BYTES: usize = size_of::<[Mask; SUPERBLOCK]>();
 const MASKS_PER_LINE: usize = 64 / size_of::<Mask>();
 const SUPERBLOCKS_AHEAD: usize = 4;
 
 pub struct LiveMasks {
     superblocks: Vec<Superblock>,
     postings: usize,
-    knows_any: bool,
+    /// The first superblock that is known.
+    first_known: Checked<Option<usize>>,
+    grant: Grant,
 }
 
 #[derive(Clone)]
@@ -42,17 +45,27 @@ pub fn cost_of_asking(postings: &[Entry]) -> usize {
 }
 
 impl LiveMasks {
-    pub fn new(postings: usize) -> LiveMasks {
-        LiveMasks { superblocks: vec![Superblock::Unknown(0); postings.div_ceil(POSTINGS)], postings, knows_any: false }
+    /// The grant is for what it learns.
+    pub fn new(postings: usize, grant: Grant) -> LiveMasks {
+        let superblocks = vec![Superblock::Unknown(0); postings.div_ceil(POSTINGS)];
+        LiveMasks { superblocks, postings, first_known: Checked::new(None), grant }
     }
 
-    /// The most memory that those of so many postings come to take.
-    pub fn most_bytes(postings: usize) -> usize {
-        postings.div_ceil(POSTINGS) * (size_of::<Superblock>() + size_of::<[Mask; SUPERBLOCK]>())
+    /// What those of so many postings take before that.
+    pub fn first_bytes(postings: usize) -> usize {
+        postings.div_ceil(POSTINGS) * size_of::<Superblock>()
     }
 
-    pub fn knows_any(&self) -> bool {
-        self.knows_any
+    pub fn clear(&mut self) {
+        let known = self.superblocks.iter().filter(|it| matches!(it, Superblock::Known(_))).count();
+        self.grant.shrink(known * KNOWN_BYTES);
+        self.superblocks.fill(Superblock::Unknown(0));
+        self.first_known = Checked::new(None);
+    }
+
+    /// It knows nothing of earlier blocks.
+    pub fn first_known_block(&self) -> Option<usize> {
+        self.first_known.get().map(|superblock| superblock * SUPERBLOCK)
     }
 
     /// The postings that `may_have_lived` are dead by the masks' epoch, but perhaps not by the search's.
@@ -72,7 +85,8 @@ impl LiveMasks {
                     *spent = spent.saturating_add(cost_of_asking(entries) as u32);
                     let all = number * POSTINGS..self.postings.min((number + 1) * POSTINGS);
                     let cost_of_all = all.len() + POSTINGS_PER_BLOCK_DECODED * all.len().div_ceil(BLOCK);
-                    match *spent as f32 >= SPENT_BEFORE_LEARNING * cost_of_all as f32 {
+                    let is_due = *spent as f32 >= SPENT_BEFORE_LEARNING * cost_of_all as f32;
+                    match is_due && self.grant.has_room_for(KNOWN_BYTES) {
                         true => sifted.to_learn.add_places(all),
                         false => blocks.for_each(|(block, mask)| sifted.unknown.push(block, mask)),
                     }
@@ -87,8 +101,12 @@ impl LiveMasks {
     pub fn learn(&mut self, asked: &Masks, alive: &Masks) {
         let mut mask_of = alive.finder();
         for (number, _) in asked.by_superblock() {
+            if matches!(self.superblocks[number], Superblock::Known(_)) || !self.grant.grow(KNOWN_BYTES) {
+                continue;
+            }
             let masks = std::array::from_fn(|block| mask_of(number * SUPERBLOCK + block));
-            (self.superblocks[number], self.knows_any) = (Superblock::Known(Checked::new(masks.into())), true);
+            self.superblocks[number] = Superblock::Known(Checked::new(masks.into()));
+            self.first_known = Checked::new(Some(self.first_known.get().map_or(number, |first| first.min(number))));
         }
     }
 
@@ -110,9 +128,26 @@ impl LiveMasks {
     }
 }
 
+/// Those of so many superblocks, of which there is memory for so many.
+#[cfg(test)]
+fn with_room(superblocks: usize, room: usize) -> LiveMasks {
+    LiveMasks::new(superblocks * POSTINGS, crate::Allowance::new(room * KNOWN_BYTES * 3 / 2).empty_grant())
+}
+
+#[test]
+fn nothing_is_learnt_beyond_the_allowance() {
+    let (mut masks, all) = (with_room(3, 2), Masks::at(0..3 * POSTINGS));
+    for _ in 0..2 {
+        masks.learn(&all, &all);
+        let Sifted { alive, unknown, to_learn } = masks.sift(&all, &Masks::NONE);
+        assert_eq!([alive.len(), unknown.len(), to_learn.len()], [2 * POSTINGS, POSTINGS, 0]);
+        masks.clear();
+    }
+}
+
 #[test]
 fn a_flipped_mark_of_a_live_posting_is_not_served() {
-    let (mut masks, all) = (LiveMasks::new(POSTINGS), Masks::at(0..POSTINGS));
+    let (mut masks, all) = (with_room(1, 1), Masks::at(0..POSTINGS));
     masks.learn(&all, &all);
     let Superblock::Known(known) = &mut masks.superblocks[0] else { panic!("it has been learnt") };
     known.tamper()[3] ^= 2;
@@ -122,7 +157,7 @@ fn a_flipped_mark_of_a_live_posting_is_not_served() {
 
 #[test]
 fn a_superblock_is_learnt_once_its_searches_have_spent_enough() {
-    let mut masks = LiveMasks::new(2 * POSTINGS);
+    let mut masks = with_room(2, 2);
     let few = Masks::at(POSTINGS..POSTINGS + BLOCK);
     let asks = (1..100).find(|_| !masks.sift(&few, &Masks::NONE).to_learn.is_empty());
     assert_eq!(asks, Some((SPENT_BEFORE_LEARNING * SUPERBLOCK as f32) as i32));

@@ -14,7 +14,7 @@
 use super::death_log::{DeathLog, TermTag};
 use super::live_masks::{LiveMasks, Sifted};
 use super::tallies::{Recalled, Tallies, Tally};
-use super::{List, LiveBitmap, rows::Rows};
+use super::{Allowance, Grant, List, LiveBitmap, rows::Rows};
 use crate::Masks;
 use crate::tuning::counting::{
     LINES_PER_DELETE, MAX_ROWS_PER_POSTING, MIN_MASKED_POSTINGS, POSTINGS_PER_DELETE, POSTINGS_PER_LOGGED_DEATH,
@@ -24,48 +24,15 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard, Once};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The run's log has one death for so many rows, which is what the commonest words could follow,
 const ROWS_PER_LOGGED_DEATH: usize = 128;
 /// and so many are never too many.
 const FEW_DEATHS: usize = 512;
 /// While feeds name terms, it goes back only so many epochs. Few searches are further behind.
-const EPOCHS_LOGGED_BESIDE_NAMES: u64 = 64;
-
-/// The memory that is left for the live postings of all of a store's runs.
-pub struct Allowance(AtomicUsize);
-
-/// Some of that, until it is dropped.
-pub struct Grant {
-    allowance: Arc<Allowance>,
-    bytes: usize,
-}
-
-impl Allowance {
-    pub fn new(bytes: usize) -> Arc<Allowance> {
-        Arc::new(Allowance(bytes.into()))
-    }
-
-    pub fn grant(self: &Arc<Allowance>, bytes: usize) -> Option<Grant> {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).ok()?;
-        Some(Grant { allowance: self.clone(), bytes })
-    }
-}
-
-impl Grant {
-    /// Tells whether there was enough.
-    pub fn resize(&mut self, bytes: usize) -> bool {
-        let left = |left: usize| (left + self.bytes).checked_sub(bytes);
-        self.allowance.0.fetch_update(Relaxed, Relaxed, left).map(|_| self.bytes = bytes).is_ok()
-    }
-}
-
-impl Drop for Grant {
-    fn drop(&mut self) {
-        self.allowance.0.fetch_add(self.bytes, Relaxed);
-    }
-}
+const RECENT_EPOCHS: u64 = 64;
+/// A list's log keeps the deaths of those after its masks have taken them in, and for pins one for so many postings.
+const POSTINGS_PER_OLD_DEATH: usize = 512;
 
 /// One run's. Whoever holds a list's lock may take this one, but not the other way round.
 pub struct LivePostings(Mutex<Contents>, Once);
@@ -164,7 +131,7 @@ impl LivePostings {
         let Some(names) = names else {
             return lists.retain(|_, followed| followed.wanted_for >= log.complete_after());
         };
-        log.forget_through(Epoch(epoch.0.saturating_sub(EPOCHS_LOGGED_BESIDE_NAMES)));
+        log.forget_through(before_recent(epoch), 0);
         for (seq, tags) in names {
             for tag in tags {
                 let Some(followed) = lists.get_mut(&tag).filter(|_| died.binary_search(&seq).is_ok()) else { continue };
@@ -192,21 +159,33 @@ impl LivePostings {
         let live = self.0.lock().find_or_add((&list, tag), epoch, demand, allowance)?;
         let mut state = live.state.lock();
         if state.epoch < epoch {
-            let knows_any = state.masks.knows_any() || !state.tallies.is_empty();
-            let contents = self.0.lock();
+            // Most lists are only ever counted at their newest end.
+            let first_block = if state.tallies.is_empty() { state.masks.first_known_block() } else { Some(0) };
+            let mut contents = self.0.lock();
             let suspects = contents.suspects(tag, state.epoch, epoch).filter(|it| it.are_few(&list, 1.0));
             let share = if let Demand::Share(share) = demand { share } else { 0.0 };
             if suspects.as_ref().is_some_and(|it| !it.are_few(&list, 2.0 * share)) {
                 return None;
             }
-            let offsets = suspects.map(|it| if knows_any { it.offsets() } else { Vec::new() });
+            let offsets = suspects.map(|it| if first_block.is_some() { it.offsets() } else { Vec::new() });
+            if let Some(followed) = contents.lists.get_mut(&tag) {
+                followed.log.forget_through(before_recent(epoch), list.len / POSTINGS_PER_OLD_DEATH);
+            }
             drop(contents);
-            match offsets.map(|offsets| list.places_of(offsets)) {
-                Some(places) => {
+            match offsets {
+                Some(mut offsets) => {
+                    if let Some(before) = first_block.and_then(|it| it.checked_sub(1)).filter(|_| !offsets.is_empty()) {
+                        let last_unknown = list.last(before);
+                        offsets.retain(|&offset| offset > last_unknown);
+                    }
+                    let places = list.places_of(offsets);
                     state.masks.remove(&places);
                     state.tallies.follow(&places);
                 }
-                None => (state.masks, state.tallies) = (LiveMasks::new(list.len), Tallies::default()),
+                None => {
+                    state.masks.clear();
+                    state.tallies = Tallies::default();
+                }
             }
             state.epoch = epoch;
         }
@@ -264,14 +243,16 @@ impl Contents {
             }
             (followed.postings < list.len).then_some(())?;
         }
-        let _grant = allowance.grant(size_of::<(Followed, LiveList)>() + LiveMasks::most_bytes(list.len))?;
-        let new_log = || Some(DeathLog::new(self.newest, allowance.grant(0)?));
-        let log = new_log()?;
-        self.log = self.log.take().or_else(new_log);
+        let mut _grant = allowance.empty_grant();
+        _grant
+            .grow(2 * size_of::<Followed>() + size_of::<LiveList>() + LiveMasks::first_bytes(list.len))
+            .then_some(())?;
+        let new_log = || DeathLog::new(self.newest, allowance.empty_grant());
+        let (log, masks) = (new_log(), LiveMasks::new(list.len, allowance.empty_grant()));
         // Its own log begins at the newest epoch. If nothing leads there, it can still serve this one.
-        let reaches_back = self.log.as_ref().is_some_and(|log| log.complete_after() <= epoch);
+        let reaches_back = self.log.get_or_insert_with(new_log).complete_after() <= epoch;
         let wanted_for = if reaches_back { epoch.max(self.newest) } else { epoch };
-        let state = State { epoch: wanted_for, masks: LiveMasks::new(list.len), tallies: Tallies::default() };
+        let state = State { epoch: wanted_for, masks, tallies: Tallies::default() };
         let live = Arc::new(LiveList { position: list.position(), state: state.into(), _grant });
         self.lists.insert(tag, Followed { log, postings: list.len, wanted_for, live: live.clone() });
         Some(live)
@@ -283,6 +264,10 @@ impl Contents {
         let mut logs = own.into_iter().chain(self.log.iter().map(|log| (log, false)));
         logs.find_map(|(log, are_named)| Some(Suspects { log, places: log.between(after, through)?, are_named }))
     }
+}
+
+fn before_recent(newest: Epoch) -> Epoch {
+    Epoch(newest.0.saturating_sub(RECENT_EPOCHS))
 }
 
 impl Suspects<'_> {
@@ -303,7 +288,7 @@ impl LiveView<'_> {
     /// What the masks tell of some postings.
     pub fn sift(&mut self, wanted: &Masks) -> Result<Sifted, LeftBehind> {
         let mut state = self.live.state.lock();
-        if !state.masks.knows_any() {
+        if state.masks.first_known_block().is_none() {
             return Ok(state.masks.sift(wanted, &Masks::NONE));
         }
         drop(state);
