@@ -334,8 +334,13 @@ impl Deadline {
 
     /// How much longer the work may take.
     pub fn left(&self) -> Duration {
-        let own = self.time_for_work().saturating_sub(self.arrived.elapsed());
+        let own = self.own_time_left();
         self.latest().map_or(own, |latest| own.min(latest.saturating_duration_since(Instant::now())))
+    }
+
+    /// The same, were it not [brought forward](Self::is_brought_forward).
+    pub fn own_time_left(&self) -> Duration {
+        self.time_for_work().saturating_sub(self.arrived.elapsed())
     }
 
     fn time_for_work(&self) -> Duration {

@@ -75,6 +75,25 @@ fn a_stopping_gateway_answers_the_requests_that_would_outlast_it() {
 }
 
 #[test]
+fn a_stopping_gateway_stays_for_a_client_that_is_slow_to_read_of_its_bulk() {
+    const ITEMS: usize = 50_000;
+    let cluster = Cluster::start(3);
+    let node = &cluster.nodes()[0];
+    let mut slow = TcpStream::connect(node.url.as_ref().unwrap().trim_start_matches("http://")).unwrap();
+    let body = "{\"index\":{}}\n{}\n".repeat(ITEMS);
+    let headers = format!("Host: localhost\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+    slow.write_all(format!("POST /shop/_bulk?timeout=120s HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    slow.peek(&mut [0]).unwrap();
+
+    signal(node.pid.unwrap(), Signal::TERM);
+    // Any other answer has ten seconds. This one is too large for the sockets to hold.
+    std::thread::sleep(std::time::Duration::from_secs(14));
+    let mut answer = String::new();
+    slow.read_to_string(&mut answer).unwrap();
+    assert_eq!(answer.matches("\"created\"").count(), ITEMS);
+}
+
+#[test]
 fn a_node_is_ready_only_once_it_has_caught_up() {
     let cluster = Cluster::start(3);
     let ask = || epochal().args(["ready", &format!("127.0.0.1:{}", cluster.ports.first + 3)]).output().unwrap();

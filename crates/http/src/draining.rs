@@ -3,6 +3,8 @@
 //! It first says that it is not ready, and serves on while the balancers take note. Then it takes no more connections, and brings
 //! the deadline of every request forward. So each endpoint gives the answer that it has for a timeout. A request that is still
 //! waiting after that is cut off, with a 503 if it only reads, and otherwise with an unknown outcome.
+//!
+//! The answer to a bulk can take minutes to send, so the gateway stays for as long as the client of a write goes on reading.
 
 use epochal_api::reply::Reply;
 use epochal_gateway::Gateway;
@@ -13,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// A gateway whose readiness has been asked for within this time is taken to be behind a load balancer.
 const PROBED_WITHIN: Duration = Duration::from_secs(60);
@@ -25,10 +27,15 @@ const PAUSE: Duration = Duration::from_secs(1);
 const FAILED_CHECKS: u32 = 3;
 /// Anybody may probe.
 const MAX_PROBERS: usize = 256;
-/// From the end of the notice until the requests' deadline, until they are cut off, and until their answers must have been sent.
+/// From the end of the notice until the requests' deadline, until they are cut off, and until a read's answer must have been sent.
 const TIME_TO_WORK: Duration = Duration::from_secs(7);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(9);
 const MAX_FINISHING: Duration = Duration::from_secs(10);
+/// The answer to a write has so long from the beginning of the drain, and more unless its client takes none of it for a `STALL`.
+const USUAL_DRAIN: Duration = MAX_NOTICE.saturating_add(MAX_FINISHING);
+const STALL: Duration = Duration::from_secs(5);
+/// No drain takes longer. Whoever kills a node that is slow to stop must allow for this.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(300);
 
 /// Shared by a server and whoever is to stop it.
 #[derive(Clone, Default)]
@@ -37,10 +44,12 @@ pub struct Drain(Arc<State>);
 #[derive(Default)]
 struct State {
     probers: Mutex<BTreeMap<IpAddr, Prober>>,
-    is_draining: AtomicBool,
+    began: OnceLock<Instant>,
     has_had_request: AtomicBool,
     /// The listener and each connection hold a receiver.
     is_closed: watch::Sender<bool>,
+    /// Each connection that may still owe the answer to a write holds a receiver.
+    debts: watch::Sender<()>,
     end: OnceLock<End>,
 }
 
@@ -68,10 +77,10 @@ pub(crate) struct End {
 }
 
 impl Drain {
-    /// Returns once the server has answered its last request, which takes at most 25 seconds.
+    /// Returns once the server has answered its last request. That takes at most 25 seconds, unless a write's answer is still being read.
     pub async fn run(&self) {
-        let State { probers, is_draining, has_had_request, is_closed, .. } = &*self.0;
-        is_draining.store(true, Relaxed);
+        let State { probers, began, has_had_request, is_closed, debts, .. } = &*self.0;
+        let began = began.get_or_init(Instant::now);
         if probers.lock().values().any(|prober| prober.last.elapsed() <= PROBED_WITHIN) {
             let until_noticed = async {
                 sleep(MIN_NOTICE - PAUSE).await;
@@ -87,11 +96,24 @@ impl Drain {
         }
         is_closed.send_replace(true);
         let _ = timeout(MAX_FINISHING, is_closed.closed()).await;
+        let _ = timeout(LONGEST_DRAIN.saturating_sub(began.elapsed()), debts.closed()).await;
+    }
+
+    /// Has the drain wait for a [closed](Hold::closed) connection that has brought a write, while its client takes the answer.
+    pub(crate) async fn wait_for_answer(&self, has_write: impl Fn() -> bool, since_sending: impl Fn() -> Duration) {
+        let _debt = self.0.debts.subscribe();
+        sleep(MAX_FINISHING).await;
+        if let Some(&began) = self.0.began.get().filter(|_| has_write()) {
+            sleep_until(began + USUAL_DRAIN).await;
+            while since_sending() < STALL {
+                sleep(PAUSE).await;
+            }
+        }
     }
 
     /// Whether clients are to be sent elsewhere.
     pub(crate) fn is_draining(&self) -> bool {
-        self.0.is_draining.load(Relaxed)
+        self.0.began.get().is_some()
     }
 
     /// For a connection that has been [closed](Hold::closed). It is the same for all.
@@ -163,4 +185,25 @@ fn the_notice_lasts_until_each_balancer_has_seen_three_checks_fail() {
         })
     };
     assert_eq!([&[1][..], &[2], &[1, 4], &[6], &[50]].map(notice), [3, 6, 12, 15, 3]);
+}
+
+#[test]
+fn a_drain_waits_for_the_answer_to_a_write_while_that_is_being_read() {
+    let seconds = |(has_write, reads_for): (bool, u64)| {
+        epochal_platform::sim::World::run(0, move |_| async move {
+            let (drain, began) = (Drain::default(), Instant::now());
+            let mut hold = drain.hold();
+            let connection = async {
+                hold.closed().await;
+                drain.wait_for_answer(|| has_write, || began.elapsed().saturating_sub(Duration::from_secs(reads_for))).await;
+                std::future::pending::<()>().await
+            };
+            tokio::select! {
+                biased;
+                () = connection => unreachable!(),
+                () = drain.run() => began.elapsed().as_secs(),
+            }
+        })
+    };
+    assert_eq!([(false, 60), (true, 0), (true, 60), (true, 3600)].map(seconds), [10, 25, 65, 300]);
 }

@@ -21,7 +21,7 @@ mod server;
 mod write_timeout;
 
 pub use access::{Keys, Right};
-pub use draining::Drain;
+pub use draining::{Drain, LONGEST_DRAIN};
 pub use epochal_platform::rpc::cluster_uuid;
 pub use server::{Access, Guard, serve};
 

@@ -24,13 +24,13 @@ use epochal_jobs::Jobs;
 use epochal_model::{Account, ErrorKind, Holder, Quota};
 use epochal_observe::Observatory;
 use epochal_platform::tls::{Ticket, Tls};
-use epochal_platform::{has_hung_up, is_backed_up, since_arrival};
+use epochal_platform::{has_hung_up, is_backed_up, since_arrival, since_sending};
 use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -91,6 +91,8 @@ struct Line<'a> {
     latest_deadline: Arc<OnceLock<Instant>>,
     /// Set if the one in hand must be answered at once, since the gateway stops. The connection is then polled.
     is_cut_off: AtomicBool,
+    /// Whether any request may have changed something. Its answer may be unsent though the next has been read.
+    has_had_write: AtomicBool,
 }
 
 /// Marks a request whose URL hyper has cut short at a `#`.
@@ -214,7 +216,7 @@ impl Server {
         ticket: Option<Ticket>,
         hold: Hold,
     ) {
-        let (was_jammed, may_withhold_body, latest_deadline, is_cut_off) = Default::default();
+        let (was_jammed, may_withhold_body, latest_deadline, is_cut_off, has_had_write) = Default::default();
         let line = &Line {
             socket: stream.as_raw_fd(),
             was_jammed,
@@ -223,6 +225,7 @@ impl Server {
             client,
             latest_deadline,
             is_cut_off,
+            has_had_write,
         };
         let stream = Dated::around(&mut stream, &dates);
         let Some((guard, ticket)) = self.guard().zip(ticket) else {
@@ -266,17 +269,30 @@ impl Server {
                 let end = self.drain.end(&self.gateway);
                 line.latest_deadline.get_or_init(|| end.deadline);
                 connection.as_mut().graceful_shutdown();
-                match Box::pin(timeout_at(end.cut_off, connection.as_mut())).await {
-                    Ok(ended) => ended,
-                    Err(_) => {
-                        line.is_cut_off.store(true, Relaxed);
-                        connection.await
-                    }
-                }
+                Box::pin(self.finish(connection, line, end.cut_off)).await
             }
         };
         if let Err(error) = ended {
             tracing::debug!(%error, "a client's connection broke");
+        }
+    }
+
+    /// Sees a connection's last request through, as the gateway stops.
+    async fn finish<T>(&self, mut connection: impl Future<Output = T> + Unpin, line: &Line<'_>, cut_off: Instant) -> T {
+        let ended = async {
+            match timeout_at(cut_off, &mut connection).await {
+                Ok(ended) => ended,
+                Err(_) => {
+                    line.is_cut_off.store(true, Relaxed);
+                    connection.await
+                }
+            }
+        };
+        let waited = self.drain.wait_for_answer(|| line.has_had_write.load(Relaxed), || since_sending(line.socket));
+        tokio::select! {
+            biased;
+            never = waited.then(|()| pending()) => never,
+            ended = ended => ended,
         }
     }
 
@@ -299,6 +315,9 @@ impl Server {
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
+        if !is_read(request.method(), work) {
+            line.has_had_write.store(true, Relaxed);
+        }
         let watch = watch_client(socket, is_read(request.method(), work), was_jammed.swap(false, Relaxed));
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let only_reads = || only_reads(&method, uri.path(), work);
@@ -326,7 +345,7 @@ impl Server {
         });
         let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };
         let expiry = reply.expiry;
-        let meter = self.meter_for(&reply, &deadline, &account);
+        let meter = self.meter_for(&reply, work, &deadline, &account);
         let end = meter.deadline;
         let reply = if pretty { reply.indented(meter) } else { reply };
         let mut reply =
@@ -446,7 +465,7 @@ impl Server {
         };
         // It may have joined its cluster only meanwhile.
         self.check_cluster(&head)?;
-        match filter.map(|filter| reply.filter(filter, self.meter_for(&reply, deadline, account))) {
+        match filter.map(|filter| reply.filter(filter, self.meter_for(&reply, work, deadline, account))) {
             // Anything else has taken effect, and its client must be told so.
             Some(Err(refusal)) if work == Some(Work::Read) => {
                 reply.expiry.map(|expiry| self.gateway.time_left(expiry)).transpose()?;
@@ -457,9 +476,11 @@ impl Server {
     }
 
     /// For work on a finished reply, which is of no use once that is too old to be sent.
-    fn meter_for<'a>(&self, reply: &Reply, deadline: &Deadline, account: &'a Account) -> Meter<'a> {
+    fn meter_for<'a>(&self, reply: &Reply, work: Option<Work>, deadline: &Deadline, account: &'a Account) -> Meter<'a> {
         let life = reply.expiry.map_or(Duration::MAX, |expiry| self.gateway.time_left(expiry).unwrap_or_default());
-        Meter::new(account, epochal_platform::Deadline::after(deadline.left().min(life)))
+        // A drain waits for the answer to a write, and the less long the smaller that is.
+        let left = if work == Some(Work::Read) { deadline.left() } else { deadline.own_time_left() };
+        Meter::new(account, epochal_platform::Deadline::after(left.min(life)))
     }
 
     /// An address says nothing of who has it now.

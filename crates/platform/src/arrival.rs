@@ -4,19 +4,35 @@ use std::{os::fd::RawFd, time::Duration};
 
 /// At least how long ago the latest bytes on a TCP socket arrived. Zero if the system does not say.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
 pub fn since_arrival(socket: RawFd) -> Duration {
     /// The kernel counts in ticks, of this length at the most.
     const TICK: Duration = Duration::from_millis(10);
+    Duration::from_millis(tcp_info(socket).tcpi_last_data_recv.into()).saturating_sub(TICK)
+}
+
+/// About how long ago a TCP socket last sent any bytes. Zero if the system does not say.
+#[cfg(target_os = "linux")]
+pub fn since_sending(socket: RawFd) -> Duration {
+    Duration::from_millis(tcp_info(socket).tcpi_last_data_sent.into())
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn tcp_info(socket: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the fields are plain integers, for which zero is valid. The call writes at most `length` bytes over
     // them, and none if it fails.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
         info
-    };
-    Duration::from_millis(info.tcpi_last_data_recv.into()).saturating_sub(TICK)
+    }
+}
+
+/// Only Linux says.
+#[cfg(not(target_os = "linux"))]
+pub fn since_sending(_: RawFd) -> Duration {
+    Duration::ZERO
 }
 
 /// Only Linux says.

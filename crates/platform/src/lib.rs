@@ -33,7 +33,7 @@ pub mod tls;
 mod token_bucket;
 mod wal;
 
-pub use arrival::{has_hung_up, is_backed_up, is_drained, since_arrival};
+pub use arrival::{has_hung_up, is_backed_up, is_drained, since_arrival, since_sending};
 pub use backoff::Backoff;
 pub use damage::is_damage;
 pub use deadline::Deadline;

@@ -170,7 +170,7 @@ impl Cluster {
         // A frozen one would not act on the first signal.
         process.signal(Signal::TERM);
         process.signal(Signal::CONT);
-        if !wait_until(EXIT_TIMEOUT, || !process.is_running()) {
+        if !wait_until(epochal_http::LONGEST_DRAIN + EXIT_TIMEOUT, || !process.is_running()) {
             process.signal(Signal::KILL);
         }
         ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "{} does not exit", node.name);

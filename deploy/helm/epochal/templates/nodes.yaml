@@ -52,8 +52,8 @@ spec:
         {{- toYaml . | nindent 8 }}
       {{- end }}
       {{- include "epochal.podSettings" $ | nindent 6 }}
-      # A node drains for at most 30 seconds.
-      terminationGracePeriodSeconds: 35
+      # A node drains for at most 30 seconds, or 305 while a client reads the answer to a write.
+      terminationGracePeriodSeconds: 310
       containers:
         - name: epochal
           {{- include "epochal.containerSettings" $ | nindent 10 }}
