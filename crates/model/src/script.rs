@@ -97,6 +97,9 @@ pub struct ScriptUse {
     pub result: ScriptResult,
     /// See [`OnFailure`].
     pub on_failure: OnFailure,
+    /// Whether its query has been made to do without the documents that it fails for, so that no failure is the search's.
+    #[serde(skip)]
+    pub is_harmless: bool,
     /// Set by the first failure that ends a pass.
     #[serde(skip)]
     pub failure: OnceLock<Error>,
@@ -108,12 +111,20 @@ pub struct ScriptUse {
 impl ScriptUse {
     /// One that has not run yet.
     pub fn new(script: Arc<SearchScript>, result: ScriptResult, on_failure: OnFailure) -> Arc<ScriptUse> {
-        Arc::new(ScriptUse { script, result, on_failure, failure: OnceLock::new(), idle: Mutex::default() })
+        let (failure, idle) = Default::default();
+        Arc::new(ScriptUse { script, result, on_failure, is_harmless: false, failure, idle })
     }
 
     /// The same script, afresh.
     pub fn again(&self, on_failure: OnFailure) -> Arc<ScriptUse> {
         ScriptUse::new(self.script.clone(), self.result, on_failure)
+    }
+
+    /// The same, and [harmless](Self::is_harmless). It passes over its failures, unless it looks for them.
+    pub fn harmless(&self) -> Arc<ScriptUse> {
+        let on_failure = if self.on_failure == OnFailure::Match { OnFailure::Match } else { OnFailure::PassOver };
+        let (script, (failure, idle)) = (self.script.clone(), Default::default());
+        Arc::new(ScriptUse { script, result: self.result, on_failure, is_harmless: true, failure, idle })
     }
 }
 

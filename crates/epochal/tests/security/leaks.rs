@@ -243,13 +243,35 @@ fn the_tasks_of_a_key_end_with_it_and_write_nothing_afterwards() {
     assert_eq!(admin.get(&other).ok()["completed"], false);
 }
 
-/// An open bug. The script of the filter is run on all that the key's own query lets through.
 #[test]
-#[should_panic(expected = "the status tells of a hidden document")]
 fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
-    let (_cluster, admin, ann) = with_added_key(json!({"filter": {"script": {"script": "doc['seller'].value == 1"}}}));
-    admin.put("/shop/_doc/1?timeout=25s", json!({"seller": 1, "cost": 1})).ok();
+    let ((cluster, secrets), admin, _) = with_added_key(json!({}));
+    let key_with = |filter: serde_json::Value| with_password(&secrets.stranger(&cluster), &add_key(&admin, "ann", json!({"filter": filter})));
+    let vector = json!({"type": "knn_vector", "dimension": 2});
+    admin.put("/shop?timeout=25s", json!({"mappings": {"properties": {"vector": vector}}})).ok();
+    admin.put("/shop/_doc/1?timeout=25s", json!({"seller": 1, "cost": 1, "vector": [1, 0]})).ok();
     admin.put("/shop/_doc/2", json!({"cost": 4711})).ok();
-    let status = |least: u64| ann.post("/shop/_count", json!({"query": {"range": {"cost": {"gte": least}}}})).status;
-    assert_eq!(status(4711), status(4712), "the status tells of a hidden document");
+    admin.put("/shop/_doc/3", json!({"seller": 2, "cost": 3, "vector": [0, 1]})).ok();
+    let script = |source: &str| json!({"script": {"script": source}});
+    let scoring = |source: &str| json!({"script_score": {"query": {"match_all": {}}, "script": source, "min_score": 1}});
+    let barring = |query: serde_json::Value| json!({"bool": {"must_not": query}});
+    let filters = [
+        script("doc['seller'].value == 1"),
+        barring(script("doc['seller'].value != 1")),
+        scoring("doc['seller'].value == 1 ? 2 : 0"),
+        barring(scoring("doc['seller'].value == 1 ? 0 : 2")),
+        json!({"bool": {"should": [script("doc['seller'].value == 7"), script("doc['seller'].value == 1")]}}),
+        json!({"bool": {"filter": [script("doc['seller'].value > 0"), script("doc['seller'].value < 2")]}}),
+    ];
+    let search = |key: &Client, least: u64| key.post("/shop/_search", json!({"query": {"range": {"cost": {"gte": least}}}}));
+    for filter in filters {
+        let ann = key_with(filter.clone());
+        let totals = [0, 2, 4711, 4712].map(|least| search(&ann, least).ok()["hits"]["total"]["value"].clone());
+        assert_eq!(totals, [1, 0, 0, 0], "{filter}");
+        assert_eq!([1, 2, 3].map(|id| ann.get(&format!("/shop/_doc/{id}")).status), [200, 404, 404], "{filter}");
+        let sort = json!({"_script": {"type": "number", "script": "params._source.seller + 1"}});
+        assert_eq!(ann.post("/shop/_search", json!({"sort": sort})).ok()["hits"]["total"]["value"], 1, "{filter}");
+    }
+    let ann = key_with(scoring("doc['vector'].value[0]"));
+    assert_eq!([0, 4711, 4712].map(|least| search(&ann, least).status), [400; 3]);
 }

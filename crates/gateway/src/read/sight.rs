@@ -114,22 +114,30 @@ impl Reader {
         key.filter.as_deref().map(|filter| compile(self, index, filter)).transpose()
     }
 
-    /// Those of its key and of its alias.
-    fn filters(&self, index: &Index) -> Result<Vec<Query>, Error> {
-        let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone());
-        Ok(self.filter_of_key(index)?.into_iter().chain(of_alias).collect())
-    }
-
-    /// Its [filters](Self::filters), for a query. If that has vectors, they have none any more, so that they can
+    /// Those of its key and of its alias, for a query. If that has vectors, they have none any more, so that they can
     /// [bound](epochal_search::Groups::bounds) its inner searches.
+    ///
+    /// Whether the key's filter fails must not depend on the query, or it would tell what that matches among the hidden documents.
+    /// So its vectors are compared beforehand, and a document for which another of its scripts fails is hidden.
     pub(super) async fn filters_for(&self, index: &Index, query: &Query) -> Result<Vec<Query>, Error> {
-        let mut filters = self.filters(index)?;
+        let mut filters = Vec::new();
+        if let Some(mut of_key) = self.filter_of_key(index)? {
+            if has_vectors(&of_key) {
+                of_key = Box::pin(self.without_vectors(index, vec![of_key])).await?;
+            }
+            filters.push(epochal_search::without_failures(of_key));
+        }
+        filters.extend(self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone()));
         if filters.iter().any(has_vectors) && has_vectors(query) {
-            let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
-            let replaced = Box::pin(epochal_search::without_vectors(&groups, estimates, index, filters)).await;
-            filters = vec![replaced.map_err(|error| self.without_secrets(error))?];
+            filters = vec![Box::pin(self.without_vectors(index, filters)).await?];
         }
         Ok(filters)
+    }
+
+    async fn without_vectors(&self, index: &Index, filters: Vec<Query>) -> Result<Query, Error> {
+        let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
+        let replaced = epochal_search::without_vectors(&groups, estimates, index, filters).await;
+        replaced.map_err(|error| self.without_secrets(error))
     }
 
     /// Those of some ids whose documents its key may see.

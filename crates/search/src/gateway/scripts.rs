@@ -15,6 +15,7 @@ use epochal_model::{
     Search, Seq, SortBy, SortKey, WeightedFunction,
 };
 use futures::future::{BoxFuture, FutureExt};
+use std::sync::Arc;
 
 /// A script's score is bounded by the cap of a product, which is above this. A page of such scores lets a pass skip matches.
 const LEAST_BOUND: f32 = 1e29;
@@ -27,8 +28,24 @@ pub fn is_scripted(query: &Query) -> bool {
     }
 }
 
+/// Whether a query has a script that may fail its search.
 pub fn are_in(query: &Query) -> bool {
-    !holds_throughout(query, &|part| !is_scripted(part))
+    let may_fail = |it: &WeightedFunction| matches!(&it.function, Function::Script(script) if !script.is_harmless);
+    !holds_throughout(query, &|part| match part {
+        Query::FunctionScore(scored) => !scored.functions.iter().any(may_fail),
+        Query::Script(script) => script.is_harmless,
+        _ => true,
+    })
+}
+
+/// What a filter without vectors matches, but for the documents that would fail a search for it alone. This fails no search.
+pub fn without_failures(filter: Query) -> Query {
+    if !are_in(&filter) {
+        return filter;
+    }
+    let mut must_not = Vec::new();
+    find_failing(&filter, false, 1.0, &mut Vec::new(), &mut must_not);
+    with_scripts(&Query::Bool(Bool { filter: vec![filter], must_not, ..Bool::default() }), &ScriptUse::harmless)
 }
 
 /// Boxed, lest every search's future be larger, and its type deeper.
@@ -170,12 +187,19 @@ fn boosted(query: &Query, boost: f32) -> Query {
 
 /// A copy whose scripts have not run yet. One that looks for failures gets `for_suspect`.
 fn afresh(query: &Query, on_failure: OnFailure, for_suspect: OnFailure) -> Query {
-    let each = |queries: &[Query]| queries.iter().map(|query| afresh(query, on_failure, for_suspect)).collect();
-    let again = |it: &ScriptUse| it.again(if it.on_failure == OnFailure::Match { for_suspect } else { on_failure });
+    with_scripts(query, &|it| match it.on_failure {
+        _ if it.is_harmless => it.harmless(),
+        OnFailure::Match => it.again(for_suspect),
+        _ => it.again(on_failure),
+    })
+}
+
+fn with_scripts(query: &Query, again: &impl Fn(&ScriptUse) -> Arc<ScriptUse>) -> Query {
+    let each = |queries: &[Query]| queries.iter().map(|query| with_scripts(query, again)).collect();
     match query {
         Query::Script(script) => Query::Script(again(script)),
-        Query::Constant(inner) => Query::Constant(afresh(inner, on_failure, for_suspect).into()),
-        Query::Boost(inner, factor) => Query::Boost(afresh(inner, on_failure, for_suspect).into(), *factor),
+        Query::Constant(inner) => Query::Constant(with_scripts(inner, again).into()),
+        Query::Boost(inner, factor) => Query::Boost(with_scripts(inner, again).into(), *factor),
         Query::Best(options, others) => Query::Best(each(options), *others),
         Query::Bool(it) => Query::Bool(Bool {
             must: each(&it.must),
@@ -185,9 +209,9 @@ fn afresh(query: &Query, on_failure: OnFailure, for_suspect: OnFailure) -> Query
             ..*it
         }),
         Query::FunctionScore(scored) => {
-            let mut scored = scored.with_query(afresh(&scored.query, on_failure, for_suspect));
+            let mut scored = scored.with_query(with_scripts(&scored.query, again));
             for WeightedFunction { filter, function, .. } in &mut scored.functions {
-                *filter = afresh(filter, on_failure, for_suspect);
+                *filter = with_scripts(filter, again);
                 if let Function::Script(script) = function {
                     *script = again(script);
                 }
