@@ -242,6 +242,12 @@ impl Dir {
         self.at(name, |_| SAVED.open(&bytes).map(drop))
     }
 
+    /// Saves a value that has been saved under another name too, unless it is there already.
+    pub fn copy_saved(&self, name: &str, to: &str) -> io::Result<()> {
+        let bytes = self.read(name)?;
+        if self.read(to).is_ok_and(|present| present == bytes) { Ok(()) } else { self.replace(to, &bytes) }
+    }
+
     /// Removes what an interrupted [`Dir::save`] has left behind, if anything. Nobody may be saving under that name.
     pub fn remove_draft(&self, name: &str) -> io::Result<()> {
         match self.remove(&draft_of(name)) {

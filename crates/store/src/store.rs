@@ -40,6 +40,13 @@ pub struct Options {
     pub memtable_age: Duration,
 }
 
+impl Options {
+    /// What is searched can be made again from what is looked up.
+    pub(crate) fn has_spares(&self) -> bool {
+        !self.searched
+    }
+}
+
 /// Why an epoch cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
@@ -158,7 +165,8 @@ impl Store {
         let room = Room::new((options.memtable_bytes / 2).max(host.limit(1 << 20)));
         let loaded = host.background({
             let (dir, room) = (dir.clone(), room.clone());
-            let load = move || checkpoint::load(&dir).and_then(|it| it.load_vocabularies(&room).map(|()| it));
+            let load = move || checkpoint::load(&dir, options.has_spares());
+            let load = move || load().and_then(|it| it.load_vocabularies(&room).map(|()| it));
             move || Damage::catch(load)?
         });
         let mut loaded = loaded.await?;
@@ -168,8 +176,8 @@ impl Store {
         Ok(Store::of(host, dir, options, loaded, commons, room))
     }
 
-    /// Opens what is left of a checkpoint, without its pins, and changes nothing. Without a manifest that can be read, it
-    /// is empty at `origin`. Such a store can be read and applied to, but must not be maintained. Blocks.
+    /// Opens what is left of a checkpoint, without its pins, and changes nothing. Without a manifest or a spare
+    /// that can be read, it is empty at `origin`. Such a store can be read and applied to, but must not be maintained. Blocks.
     pub fn salvage(
         host: &Host,
         dir: Dir,

@@ -622,6 +622,8 @@ fn a_copy_without_its_manifest_hides_no_row_of_another() {
     copy_files(&data, &other);
     fs::remove_file(data.join("partition-0/store/00000000.terms")).unwrap();
     flip(&other.join("partition-0/store/manifest"), 30);
+    assert_eq!(saved(&[&other]).0, DOCUMENTS, "it has a spare");
+    flip(&other.join("partition-0/store/manifest.spare"), 30);
     assert_eq!(saved(&[&data, &other]).0, DOCUMENTS);
 }
 
@@ -645,7 +647,9 @@ fn a_replay_that_passes_over_writes_neither_hides_a_document_nor_repeats_one() {
     });
     lose_first_writes(&data);
     copy_files(&data, &other);
-    fs::write(other.join("partition-0/store/manifest"), "").unwrap();
+    for name in ["manifest", "manifest.spare"] {
+        fs::write(other.join("partition-0/store").join(name), "").unwrap();
+    }
     let segment = data.join("partition-0/store/00000000.rows");
     (5..95).step_by(3).for_each(|percent| flip(&segment, percent));
     fs::remove_file(segment.with_extension("terms")).unwrap();

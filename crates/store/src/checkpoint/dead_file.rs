@@ -40,9 +40,10 @@ impl DeadFile {
         format!("{:08}.dead", self.id)
     }
 
-    fn checksum_in(&self, dir: &Dir) -> io::Result<u64> {
-        Ok(dir.map(&self.name())?.last_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes)))
-    }
+}
+
+fn checksum_of(dir: &Dir, name: &str) -> io::Result<u64> {
+    Ok(dir.map(name)?.last_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes)))
 }
 
 impl LaterDeaths {
@@ -73,7 +74,7 @@ impl Checkpoint {
             all().for_each(|it| it.dead.verify());
             let file = DeadFile { id: new_id(), checksum: 0 };
             dir.save(&file.name(), &Contents::from_iter(all().map(|it| (it.segment.id, it.dead.clone()))))?;
-            self.dead_file = Some(DeadFile { checksum: file.checksum_in(dir)?, ..file });
+            self.dead_file = Some(DeadFile { checksum: checksum_of(dir, &file.name())?, ..file });
             self.tables.values_mut().flatten().for_each(|it| it.later_deaths = Some(LaterDeaths::default()));
         }
         Ok(())
@@ -99,11 +100,11 @@ impl DeadFileRecord {
         self.segments.contains_key(&segment)
     }
 
-    /// The dead rows of each segment that it has.
-    pub fn read(&self, dir: &Dir) -> io::Result<Contents> {
-        let wrong = || damaged(format!("{} is missing, or is not the file that was saved", self.file.name()));
-        let mut filed = dir.load::<Contents>(&self.file.name())?.ok_or_else(wrong)?;
-        if self.file.checksum_in(dir)? != self.file.checksum {
+    /// The dead rows of each segment that it has, from the file of this name.
+    pub fn read(&self, dir: &Dir, name: &str) -> io::Result<Contents> {
+        let wrong = || damaged(format!("{name} is missing, or is not the file that was saved"));
+        let mut filed = dir.load::<Contents>(name)?.ok_or_else(wrong)?;
+        if checksum_of(dir, name)? != self.file.checksum {
             return Err(wrong());
         }
         let of_segment = |(&id, (len, flushes)): (&u64, &(u32, Vec<Vec<RowId>>))| {

@@ -8,6 +8,7 @@
 //! | `N.terms` | a slab of lists: segment N's own, or one of a run's |
 //! | `N.header` | what the slabs of a run of several segments have in common |
 //! | `N.rewinds` | segment N's counts at those pins |
+//! | `*.spare` | a partition's [second copies](spare) of what a salvage cannot do without |
 //!
 //! The first two are written by `Dir::save`, with its version and checksum. Replacing the manifest is the only step
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
@@ -15,6 +16,9 @@
 
 mod dead_file;
 mod opener;
+mod spare;
+
+pub use spare::keep_spares;
 
 use crate::pinned::PinnedSnapshot;
 use crate::runs::{self, Listing};
@@ -116,7 +120,7 @@ impl Manifest {
     fn load(dir: &Dir) -> io::Result<Option<Manifest>> {
         let Some(mut manifest) = dir.load::<Manifest>(MANIFEST)? else { return Ok(None) };
         if let Since(Some(dead_file)) = &manifest.dead_file {
-            manifest.checkpoint.take_dead_rows(dead_file.read(dir)?);
+            manifest.checkpoint.take_dead_rows(dead_file.read(dir, &dead_file.file.name())?);
         }
         Ok(Some(manifest))
     }
@@ -235,8 +239,8 @@ pub struct Loaded {
     pub next_segment: u64,
 }
 
-/// Opens all that the manifest names, and removes everything else.
-pub fn load(dir: &Dir) -> io::Result<Loaded> {
+/// Opens all that the manifest names, and removes everything else but the spares, if it is to have those.
+pub fn load(dir: &Dir, has_spares: bool) -> io::Result<Loaded> {
     // An earlier process may have died before its last manifest was durable, and we are about to rely on it.
     dir.sync()?;
     let mut loaded = Loaded::default();
@@ -257,7 +261,11 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
         let runs = loaded.checkpoint.tables.values().flat_map(|table| runs::all_runs(table));
         runs.for_each(|(run, _, segments)| runs::weigh(run, segments));
     }
-    loaded.export.remove_others(dir, dir.list()?.iter())?;
+    let has_spares = has_spares && !loaded.export.files.is_empty();
+    loaded.export.remove_others(dir, dir.list()?.iter().filter(|name| !(has_spares && spare::is_spare(name))))?;
+    if has_spares {
+        keep_spares(dir, loaded.checkpoint.dead_file, None)?;
+    }
     Ok(loaded)
 }
 
@@ -281,11 +289,12 @@ pub struct Flaws {
     pub gaps: Vec<(IndexId, Seq)>,
 }
 
-/// Opens those of the checkpoint's segments that are sound enough, if there is a manifest. It changes nothing.
+/// Opens those of the checkpoint's segments that are sound enough, if there is a manifest or its spare. It changes nothing.
 pub fn salvage(dir: &Dir, soundness: Soundness) -> io::Result<Option<(Checkpoint, Flaws)>> {
-    let Some(manifest) = Manifest::load(dir)? else { return Ok(None) };
+    let Some((manifest, cause)) = Manifest::salvage(dir)? else { return Ok(None) };
     let mut opener = Opener::new(dir);
-    let (checkpoint, flaws) = opener.salvage(manifest.checkpoint, soundness)?;
+    let (checkpoint, mut flaws) = opener.salvage(manifest.checkpoint, soundness)?;
+    flaws.cause = cause.or(flaws.cause);
     checkpoint.runs().for_each(|run| run.header.live_postings.log_after(checkpoint.epoch));
     Ok(Some((checkpoint, flaws)))
 }

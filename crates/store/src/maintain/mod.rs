@@ -315,6 +315,11 @@ impl Shared {
             .file_dead_rows(&self.dir, new_id)
             .and_then(|()| checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &saved))
             .inspect_err(|_| closed.store(true, Relaxed))?;
+        if self.options.has_spares() {
+            let former = self.state.read().checkpoint.dead_file;
+            checkpoint::keep_spares(&self.dir, checkpoint.dead_file, Some(former))
+                .inspect_err(|_| closed.store(true, Relaxed))?;
+        }
         tracing::debug!(epoch = checkpoint.epoch.0, pinned_snapshots = pinned_snapshots.len(), "saved a checkpoint");
         emit(Event::Checkpoint);
 

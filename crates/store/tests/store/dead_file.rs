@@ -4,8 +4,8 @@ use crate::import;
 use crate::merging::{INDEX, OPTIONS};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{Epoch, EpochHead, Seq};
-use epochal_platform::{Host, is_damage, sim::World};
-use epochal_store::{ByHand, ChangeWriter, Soundness, Store};
+use epochal_platform::{Host, is_damage, sim::Machine, sim::World};
+use epochal_store::{ByHand, ChangeWriter, Options, Soundness, Store};
 
 const ROWS: Seq = 60_000;
 const SHRINKAGE: usize = 100;
@@ -119,5 +119,46 @@ fn a_file_that_is_missing_damaged_or_an_older_one_is_refused() {
             }
             assert!(Store::open(&host, host.dir(), OPTIONS).await.is_err_and(|error| is_damage(&error)), "{fault}");
         }
+    });
+}
+
+#[test]
+fn a_salvage_of_a_partition_does_without_its_manifest_and_its_file() {
+    World::run(1, async |world| {
+        world.shrink_limits(SHRINKAGE);
+        let (machine, options) = (world.machine("a"), Options { searched: false, ..OPTIONS });
+        let open = async |host: &Host| Store::open(host, host.dir(), options).await.unwrap();
+        let spoilt = world.machine("spoilt");
+        let check_salvages = |machine: &Machine, store: &Store| {
+            let (intact, mut names) = (machine.copy_disk(), vec!["manifest".to_owned()]);
+            names.extend(dead_file(store));
+            for (lost, is_removed) in [(&names[..1], false), (&names[names.len() - 1..], false), (&names[..], true)] {
+                spoilt.power_cut();
+                spoilt.restore_disk(&intact);
+                let host = spoilt.boot();
+                for name in lost {
+                    match is_removed {
+                        true => host.dir().remove(name).unwrap(),
+                        false => drop(spoilt.flip_bit(|path| path.ends_with(name)).unwrap()),
+                    }
+                }
+                let (salvaged, flaws) = Store::salvage(&host, host.dir(), options, Epoch(0), Soundness::Whole).unwrap();
+                assert_eq!((salvaged.checkpoint(), flaws.cause.is_some()), (store.checkpoint(), true), "{lost:?}");
+                check(&salvaged);
+            }
+        };
+        let (jobs, mut files) = (ByHand::new(open(&machine.boot()).await, 0), std::collections::BTreeSet::new());
+        while files.len() < 3 {
+            apply_next(jobs.store(), ClusterVersion::NEWEST);
+            assert!(jobs.flush().unwrap());
+            files.insert(dead_file(jobs.store()));
+            check_salvages(&machine, jobs.store());
+        }
+
+        // A peer's copy has no spares until it is opened, like a store of an earlier release.
+        let copy = world.machine("copy");
+        let host = copy.boot();
+        import(&jobs.store().export(), &host.dir());
+        check_salvages(&copy, &open(&host).await);
     });
 }
