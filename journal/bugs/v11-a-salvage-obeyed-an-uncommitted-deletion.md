@@ -12,4 +12,5 @@
 
 **What it cost.** Such an index lacks its aliases. One that was truly deleted, and that a pin has kept for as long as the logs took to be trimmed, is saved too.
 
-**The script no longer reaches its trigger,** and ends as having gone wrong. It held just after this fix. Since the fix of F12, a gateway reads before it changes a definition, so a leader that is cut off refuses the deletion with a 503 and logs nothing. The cut would have to fall between that read and the proposal. Dropping only large packets, with a large alias in the same change, did not get the entry into the log either, for a reason that was not found.
+**The script's trigger.** It first sent the deletion to the leader that was cut off. Since the fix of F12, a gateway reads before it changes a definition, so that leader refused it and logged nothing. Dropping only large packets did not help.
+The script now parts the leader from the other members alone, and sends the deletion through another gateway, with a `timeout` that ends before the election does. It shows the defect on the build before the fix.

@@ -2,7 +2,8 @@
 """`salvage` drops a whole index, without a word, for a `DELETE` that was never applied. All three copies of its documents are sound.
 
 Promised (78, 141, 213, 461): two lost disks never lose writes silently, and all that was acknowledged through the printed epoch is left.
-Trigger: the leader is cut off just as it gets `DELETE /archive`, and stays down. The request fails, and the others go on serving the index.
+Trigger: the leader loses the other members just as it gets `DELETE /archive` from a gateway that still has them, and stays down.
+The request fails, and the others go on serving the index.
 Once the partitions' logs have been trimmed, the two other members lose their disks. No document node has any fault.
 Cause: `Remains::read` (crates/coordinator/src/salvage.rs) applies the uncommitted end of the survivor's log. `read_remains`
 (crates/salvage/src/histories.rs) finds that out only while a partition's log still has that epoch. `add_unlisted_indexes`
@@ -39,6 +40,16 @@ class Cluster(Rig):
         command = [self.binary, "node", *flags.split(), "--dir", self.data(name)]
         return subprocess.Popen(command, stderr=subprocess.DEVNULL, group=GROUP + NAMES.index(name))
 
+    def part_from_members(self, name, processes):
+        sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
+        ends = {it: {tuple(end.rpartition(":")[2] for end in line.split()[3:5]) for line in sockets if f"pid={processes[it].pid}," in line} for it in MEMBERS}
+        rules = ""
+        for other in set(MEMBERS) - {name}:
+            rules += "".join(f"tcp sport {own} tcp dport {far} drop\n" for own, far in ends[name] if (far, own) in ends[other])
+            rules += f"meta skgid {GROUP + NAMES.index(name)} tcp dport {self.node_port(other)} drop\n"
+            rules += f"meta skgid {GROUP + NAMES.index(other)} tcp dport {self.node_port(name)} drop\n"
+        drop(rules)
+
     def cut_off(self, name, pid):
         # What the kernel sends again has not always a group, so the present connections are dropped by their ports.
         sockets = subprocess.check_output(["ss", "-tnpH"], text=True).splitlines()
@@ -46,8 +57,12 @@ class Cluster(Rig):
         own = ", ".join(map(str, own - {self.port + NAMES.index(name)} | {self.node_port(name)}))
         ports = ", ".join(str(self.node_port(it)) for it in NAMES)
         rules = f"meta skgid {GROUP + NAMES.index(name)} tcp dport {{ {ports} }} drop\ntcp sport {{ {own} }} drop\n"
-        table = "table ip cut { chain out { type filter hook output priority 0;\n" + rules + "}\n}\n"
-        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        drop(rules)
+
+
+def drop(rules):
+    table = "table ip cut { chain out { type filter hook output priority 0;\n" + rules + "}\n}\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
 
 def trial(c, processes):
@@ -57,11 +72,14 @@ def trial(c, processes):
     time.sleep(3)
     leader = c.status()["leader"]
     before = c.must("PUT", "/other/_doc/1", {}, via=leader)["_epoch"]
-    c.cut_off(leader, processes[leader].pid)
+    c.part_from_members(leader, processes)
     if not os.environ.get("CONTROL"):
-        status, answer = c.ask("DELETE", "/archive?timeout=2s", via=leader)
+        # It must run out before the others have a leader, which would be sent it again.
+        status, answer = c.ask("DELETE", "/archive?timeout=200ms", via="a2")
         say("the deletion gets", status, answer)
-        assert status != 200
+        if status == 200:
+            return AGAIN
+    c.cut_off(leader, processes[leader].pid)
     # The sockets of a process that has ended have no group, and would deliver what they hold.
     processes[leader].send_signal(signal.SIGSTOP)
     shutil.copytree(c.data(leader), f"{c.dir}/look")
@@ -70,6 +88,8 @@ def trial(c, processes):
         return AGAIN
 
     assert until(lambda: c.takes_writes("a2"), 30)
+    if c.ask("GET", "/archive/_count", via="a2")[0] == 404:
+        return AGAIN
     last = c.must("PUT", "/archive/_doc/later", {"price": 0}, via="a2")["_epoch"]
     for _ in range(25):
         c.must("PUT", "/other/_doc/1?timeout=30s", {"a": os.urandom(450000).hex()}, via="a2")
