@@ -457,9 +457,14 @@ impl Client {
         self.read_from_any(&crate::messages::ReadHistory { after, epoch, catalog_version }).await
     }
 
-    /// Likewise, the idempotency keys from a number on that were claimed between two epochs.
-    pub async fn key_page(&self, after: Option<Epoch>, through: Epoch, from: u64) -> crate::KeyPage {
-        self.read_from_any(&crate::messages::ReadKeys { after, through, from }).await
+    /// Likewise, the idempotency keys from a number on that were claimed between two epochs, except for some claims.
+    pub async fn key_page(
+        &self,
+        (after, through): (Option<Epoch>, Epoch),
+        from: u64,
+        except: std::collections::BTreeSet<(Epoch, epochal_model::KeyTag)>,
+    ) -> crate::KeyPage {
+        self.read_from_any(&crate::messages::ReadKeys { after, through, from, except: Since(except) }).await
     }
 
     async fn read_from_any<T: Default, R: Request<Reply = Option<T>>>(&self, request: &R) -> T {

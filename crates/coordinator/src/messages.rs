@@ -258,6 +258,8 @@ pub(crate) struct ReadKeys {
     pub after: Option<Epoch>,
     pub through: Epoch,
     pub from: u64,
+    /// Claims that are left out.
+    pub except: Since<11, BTreeSet<(Epoch, epochal_model::KeyTag)>>,
 }
 
 /// Likewise, for what has happened after an earlier epoch.

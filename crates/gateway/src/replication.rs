@@ -2,12 +2,18 @@
 
 use crate::watermark::View;
 use crate::{Gateway, Pin, Read, ReadOptions, Reader, deadline, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{
     Blueprint, GlobalState, IndexBlueprint, Intent, KeyPage, Replication, ReplicationChange, Revision, SyncPoint,
     no_sync_point,
 };
-use epochal_model::{Alias, Epoch, Error, ErrorKind, IdempotencyKey, Index, IndexTemplate, Sharding};
-use std::collections::BTreeMap;
+use epochal_model::{
+    Alias, Epoch, Error, ErrorKind, IdempotencyKey, Index, IndexTemplate, KeyTag, ReplicaSet, Sharding,
+};
+use epochal_routes::Hedge;
+use epochal_routes::messages::{Fruitless, ListFruitless};
+use futures::future::join_all;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -97,16 +103,45 @@ impl Gateway {
         self.change(Intent::ChangeReplication(change), key, timeout).await
     }
 
-    /// The idempotency keys from a number on that were claimed between two epochs. The second must have been read.
+    /// The idempotency keys from a number on that were claimed between two epochs, but for those of fruitless tries. The second
+    /// must have been read.
     pub async fn key_page(
         &self,
         (after, through): (Option<Epoch>, Epoch),
         from: u64,
         timeout: Duration,
     ) -> Result<KeyPage, Error> {
-        timeout_at(deadline(timeout), self.0.coordinator.key_page(after, through, from))
-            .await
-            .map_err(|_| no_majority())
+        let read = async {
+            let page = self.0.coordinator.key_page((after, through), from, BTreeSet::new()).await;
+            if page.records.is_empty() {
+                return Ok(page);
+            }
+            Ok(match self.fruitless_tries(after).await? {
+                fruitless if fruitless.is_empty() => page,
+                fruitless => self.0.coordinator.key_page((after, through), from, fruitless).await,
+            })
+        };
+        timeout_at(deadline(timeout), read).await.map_err(|_| no_majority())?
+    }
+
+    /// The claims of those [tries](epochal_routes::messages::Attempt) since an epoch. Their results outlast their keys.
+    async fn fruitless_tries(&self, after: Option<Epoch>) -> Result<BTreeSet<(Epoch, KeyTag)>, Error> {
+        let View { epoch, catalog, .. } = self.0.watermarks.fresh().await?;
+        if catalog.cluster_version_at(epoch) < ClusterVersion::V11 {
+            return Ok(BTreeSet::new());
+        }
+        let partitions = self.0.coordinator.roster().layout.as_ref().and_then(|layout| layout.partitions_at(epoch));
+        let shares = partitions.ok_or_else(no_majority)?.ids().map(|partition| async move {
+            let request = ListFruitless { partition, after, epoch };
+            self.0.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+        });
+        let shares: Option<Vec<_>> = join_all(Vec::from_iter(shares)).await.into_iter().collect();
+        let mut failed = BTreeMap::<_, u32>::new();
+        for (epoch, Fruitless { attempt, writes }) in shares.ok_or_else(no_majority)?.concat() {
+            *failed.entry((epoch, attempt)).or_default() += writes;
+        }
+        failed.retain(|(_, attempt), writes| attempt.writes == *writes);
+        Ok(failed.into_keys().map(|(epoch, attempt)| (epoch, attempt.key)).collect())
     }
 
     #[inline]

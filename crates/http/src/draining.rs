@@ -195,7 +195,9 @@ fn a_drain_waits_for_the_answer_to_a_write_while_that_is_being_read() {
             let mut hold = drain.hold();
             let connection = async {
                 hold.closed().await;
-                drain.wait_for_answer(|| has_write, || began.elapsed().saturating_sub(Duration::from_secs(reads_for))).await;
+                drain
+                    .wait_for_answer(|| has_write, || began.elapsed().saturating_sub(Duration::from_secs(reads_for)))
+                    .await;
                 std::future::pending::<()>().await
             };
             tokio::select! {

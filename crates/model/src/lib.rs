@@ -111,6 +111,6 @@ pub use variety::{MappingOptions, Variety, feature};
 pub use vector::{Nearest, Nearness, Target, VectorOptions};
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{
-    Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife,
+    Action, Application, Change, Document, Expect, ExternalVersion, Extras, Fractions, IdempotencyKey, KeyLife, KeyTag,
     Original, Prepaid, Provenance, Unmappable, Update, Write, WriteOutcome, Written,
 };

@@ -355,7 +355,14 @@ impl Default for KeyLife {
     }
 }
 
+/// See [`IdempotencyKey::tag`]. It has the low bits of the key's hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyTag(pub u64, pub Application);
+
 impl IdempotencyKey {
+    /// How often a write is tried again, after its document has changed so that it adds another field.
+    pub const TRIES_TO_FORESEE: usize = 3;
+
     /// Hashes a key, and the parts of the request that a retry must repeat.
     pub fn new(key: &[u8], request: &[&[u8]]) -> IdempotencyKey {
         let mut body = Xxh3::new();
@@ -399,6 +406,17 @@ impl IdempotencyKey {
     /// Those of the tries that may have applied its write long after this key came, the latest first.
     pub fn of_later_tries(self) -> impl Iterator<Item = IdempotencyKey> {
         [Self::for_last_try, Self::for_second_try].into_iter().map(move |derive| derive(self))
+    }
+
+    /// Those of all tries that may follow its first. A write may be unforeseen several times before it has its second try.
+    pub fn of_all_later_tries(self) -> impl Iterator<Item = IdempotencyKey> {
+        let each_next = std::iter::successors(Some(self.for_second_try()), |key| Some(key.for_second_try()));
+        each_next.take(Self::TRIES_TO_FORESEE + 1).chain([self.for_last_try()])
+    }
+
+    /// What tells it from the others that are claimed in its epoch.
+    pub fn tag(self) -> KeyTag {
+        KeyTag(self.key as u64, self.application.0)
     }
 
     /// The hash of the key with its request.

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId};
 use epochal_heat::Sample;
-use epochal_model::cost::Grant;
+use epochal_model::cost::{Grant, is_too_far_outgrown};
 use epochal_model::{
-    Action, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, Extras, FieldId, GroupId, Index,
-    IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Seq, SourceFilter, Target, Usage, Written,
+    Action, ChangePosition, ChangeSlice, Document, DocumentChange, Epoch, Error, ErrorKind, Extras, FieldId, GroupId,
+    Index, IndexId, KeyTag, LogTime, NodeId, PartitionId, ReplicaSet, Seq, SourceFilter, Target, Usage, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -22,6 +22,7 @@ requests! {
     320 => Restage -> Result<Incarnation, Refusal>,
     303 => ReadResults -> Result<Vec<ItemResult>, Refusal>,
     304 => ReadKeptResults -> Result<Option<Kept>, Refusal>,
+    312 => ListFruitless -> Result<Vec<(Epoch, Fruitless)>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
     306 => RunStep -> Result<StepReply, Refusal>,
     307 => CountWritten -> Result<Vec<u64>, Refusal>,
@@ -105,6 +106,43 @@ pub struct Keep {
     pub key: u128,
     /// What the gateway made the missing ids from.
     pub id_seed: u128,
+    /// Set if another try may follow.
+    pub attempt: Since<11, Option<Attempt>>,
+}
+
+/// A try of a keyed request. If it is *fruitless*, its gateway goes on to another, and so it has decided nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The key that it claims.
+    pub key: KeyTag,
+    /// How many of its writes are tried, from the first on. Any others are refusals.
+    pub writes: u32,
+    /// Whether only a last try can follow.
+    pub is_second: bool,
+}
+
+/// Some writes of an attempt that have failed in a way which calls for another try. If all have, the attempt is fruitless.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fruitless {
+    /// Whose they are.
+    pub attempt: Attempt,
+    /// How many.
+    pub writes: u32,
+}
+
+impl Attempt {
+    /// Given the results of its writes in one partition.
+    pub fn fruitless(self, results: &[ItemResult]) -> Option<Fruitless> {
+        use ErrorKind::{NoRoom, OverBudget, Overtaken, Unforeseen};
+        let calls_for_another = |error: &Error| match self {
+            Attempt { is_second: true, .. } => is_too_far_outgrown(error),
+            Attempt { writes: 1, .. } => matches!(error.kind, NoRoom | OverBudget | Overtaken | Unforeseen),
+            _ => error.kind == NoRoom,
+        };
+        let tried = || results.iter().filter(|it| it.position < self.writes);
+        let have_failed = tried().all(|it| it.result.as_ref().is_err_and(calls_for_another));
+        have_failed.then(|| Fruitless { attempt: self, writes: tried().count() as u32 }).filter(|it| it.writes > 0)
+    }
 }
 
 /// What a partition keeps of a request, so that a retry is given the same answer.
@@ -114,6 +152,8 @@ pub struct Kept<R = Vec<ItemResult>> {
     pub id_seed: u128,
     /// Those of the request's items in this partition.
     pub results: R,
+    /// Set where it is stored, if those call for another try.
+    pub fruitless: Since<11, Option<Fruitless>>,
 }
 
 /// One write, with its names resolved.
@@ -210,6 +250,17 @@ pub struct ReadKeptResults {
     pub retried: Epoch,
     /// The key.
     pub key: u128,
+}
+
+/// Asks for a partition's share of the [fruitless](Attempt) tries whose results it still keeps. From cluster version 11.
+#[derive(Serialize, Deserialize)]
+pub struct ListFruitless {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Only those of later epochs are wanted.
+    pub after: Option<Epoch>,
+    /// The partition owns this epoch, and tells at least of all up to there.
+    pub epoch: Epoch,
 }
 
 /// Asks for documents as they are at an epoch. If they are large, the reply has only the first one or more.

@@ -39,6 +39,7 @@ const DECODERS: &[fn(&[u8])] = &[
     call::<Stage>,
     call::<ReadResults>,
     call::<ReadKeptResults>,
+    call::<ListFruitless>,
     call::<Fetch>,
     call::<RunStep>,
     call::<CountWritten>,

@@ -10,6 +10,7 @@
 //! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
 //! | `lifetimes` | A write that was given up never takes effect after a later one, whatever is held up and whoever leads. |
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
+//! | `inheriting` | A successor applies the retry of a keyed write unless one of its tries was decided at the source. |
 //! | `instalments` | Each item of a bulk in instalments is applied once, in the index that its name first led to, or is refused. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
 //! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
@@ -37,6 +38,7 @@ mod catalog;
 mod collection;
 mod copying;
 mod freshness;
+mod inheriting;
 mod instalments;
 mod keys;
 mod lifetimes;

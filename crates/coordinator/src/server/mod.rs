@@ -148,8 +148,8 @@ impl Coordinator {
         rpc.serve_with(&this, |this, ReadHistory { after, epoch, catalog_version }| async move {
             this.read_at(epoch, |it| it.history_after(after, catalog_version)).await?
         });
-        rpc.serve_with(&this, |this, crate::messages::ReadKeys { after, through, from }| {
-            this.read_at(through, move |state| state.key_page(after, through, from))
+        rpc.serve_with(&this, |this, crate::messages::ReadKeys { after, through, from, except }| {
+            this.read_at(through, move |state| state.key_page((after, through), from, &except.0))
         });
         rpc.serve_with(&this, async |this, ReadClock| {
             epochal_model::WallTime(this.host.wall_clock().as_millis() as i64)

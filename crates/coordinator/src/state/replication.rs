@@ -9,7 +9,7 @@ use crate::job::{JobEffect, JobId};
 use crate::proposal::{Intent, KeyUse, Outcome};
 use crate::replication::*;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::{Epoch, Error, ErrorKind, FillPhase, Index, IndexId, KeyLife, Seq, WallTime};
+use epochal_model::{Epoch, Error, ErrorKind, FillPhase, Index, IndexId, KeyLife, KeyTag, Seq, WallTime};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -258,8 +258,8 @@ impl State {
     }
 
     /// See [`Keys::page`](super::keys::Keys::page).
-    pub fn key_page(&self, after: Option<Epoch>, through: Epoch, from: u64) -> KeyPage {
-        let (records, next) = self.keys.page((after, through), from, self.is_at_11());
+    pub fn key_page(&self, epochs: (Option<Epoch>, Epoch), from: u64, except: &BTreeSet<(Epoch, KeyTag)>) -> KeyPage {
+        let (records, next) = self.keys.page(epochs, from, except, self.is_at_11());
         let seq_of = |index: &Arc<Index>| Some((index.id, *self.next_seqs.get(&index.id)?));
         KeyPage { records, next, seqs: self.catalog.entries.iter().filter_map(|it| seq_of(&it.index)).collect() }
     }

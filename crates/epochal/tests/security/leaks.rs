@@ -246,14 +246,17 @@ fn the_tasks_of_a_key_end_with_it_and_write_nothing_afterwards() {
 #[test]
 fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
     let ((cluster, secrets), admin, _) = with_added_key(json!({}));
-    let key_with = |filter: serde_json::Value| with_password(&secrets.stranger(&cluster), &add_key(&admin, "ann", json!({"filter": filter})));
+    let key_with = |filter: serde_json::Value| {
+        with_password(&secrets.stranger(&cluster), &add_key(&admin, "ann", json!({"filter": filter})))
+    };
     let vector = json!({"type": "knn_vector", "dimension": 2});
     admin.put("/shop?timeout=25s", json!({"mappings": {"properties": {"vector": vector}}})).ok();
     admin.put("/shop/_doc/1?timeout=25s", json!({"seller": 1, "cost": 1, "vector": [1, 0]})).ok();
     admin.put("/shop/_doc/2", json!({"cost": 4711})).ok();
     admin.put("/shop/_doc/3", json!({"seller": 2, "cost": 3, "vector": [0, 1]})).ok();
     let script = |source: &str| json!({"script": {"script": source}});
-    let scoring = |source: &str| json!({"script_score": {"query": {"match_all": {}}, "script": source, "min_score": 1}});
+    let scoring =
+        |source: &str| json!({"script_score": {"query": {"match_all": {}}, "script": source, "min_score": 1}});
     let barring = |query: serde_json::Value| json!({"bool": {"must_not": query}});
     let filters = [
         script("doc['seller'].value == 1"),
@@ -263,7 +266,8 @@ fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
         json!({"bool": {"should": [script("doc['seller'].value == 7"), script("doc['seller'].value == 1")]}}),
         json!({"bool": {"filter": [script("doc['seller'].value > 0"), script("doc['seller'].value < 2")]}}),
     ];
-    let search = |key: &Client, least: u64| key.post("/shop/_search", json!({"query": {"range": {"cost": {"gte": least}}}}));
+    let search =
+        |key: &Client, least: u64| key.post("/shop/_search", json!({"query": {"range": {"cost": {"gte": least}}}}));
     for filter in filters {
         let ann = key_with(filter.clone());
         let totals = [0, 2, 4711, 4712].map(|least| search(&ann, least).ok()["hits"]["total"]["value"].clone());

@@ -66,8 +66,6 @@ use tokio::time::{Instant, timeout_at};
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
-/// How often a write is tried again, after its document has changed so that it adds another field.
-const TRIES_TO_FORESEE: usize = 3;
 /// What a request that finds no room needs of its time: for its turn at the coordinator, and for its epoch.
 const TIME_AFTER_NO_ROOM: Duration = Duration::from_secs(2);
 /// A batch of a live reindex waits no longer for room, since its job can make some by slowing others' writes. Any debt
@@ -205,7 +203,7 @@ impl Gateway {
             None => self.attempt(account, writes, keyed.clone(), Try::First, timeout, aimed).await?,
         };
         *was_decided = true;
-        for _ in 0..TRIES_TO_FORESEE {
+        for _ in 0..IdempotencyKey::TRIES_TO_FORESEE {
             let Some(again) = first.as_ref().filter(|_| rehearsal::was_unforeseen(&outcomes)) else { break };
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });

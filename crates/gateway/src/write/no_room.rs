@@ -3,13 +3,16 @@
 //! Their client sends just those items again, in their order, until none is left. That is safe because the later items of
 //! a document are refused with the first. It ends because a request of which no item could be paid for gets a
 //! [second try](second_try), which is sure to decide one. Only a document that is far outgrown needs a [last try](last_try).
+//!
+//! The key of a try that calls for another is kept from followers. [`Attempt::fruitless`] must find no other try to be such a one.
 
 use crate::write::retry_window::Keyed;
 use crate::write::targets::Targets;
 use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_writes};
-use epochal_model::{Account, Action, Error, ErrorKind, Write, WriteOutcome};
+use epochal_model::{Account, Action, Error, ErrorKind, IdempotencyKey, KeyLife, Write, WriteOutcome};
+use epochal_routes::messages::Attempt;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout_at;
 
@@ -34,6 +37,18 @@ pub(crate) enum Try {
 impl Try {
     pub(super) fn is_first(self) -> bool {
         matches!(self, Try::First | Try::FirstAgain)
+    }
+
+    /// What lets the partitions tell whether another will follow, for a request with this key and so many writes.
+    pub(super) fn attempt(self, key: IdempotencyKey, writes: usize) -> Option<Attempt> {
+        let attempt = Attempt { key: key.tag(), writes: writes as u32, is_second: false };
+        match self {
+            // Those of steps do not pass to a follower.
+            _ if matches!(key.life.0, KeyLife::OfStep { .. }) => None,
+            Try::First | Try::FirstAgain => Some(attempt),
+            Try::Second | Try::SecondBesideWrites => Some(Attempt { writes: 1, is_second: true, ..attempt }),
+            Try::Last => None,
+        }
     }
 
     /// The cluster's own writes and copies must get through, however busy it is.

@@ -121,7 +121,11 @@ impl Shared {
 }
 
 /// Pairs writes with the results of the attempt that was applied, unless some are missing.
-pub(super) fn outcomes(writes: Vec<Write>, epoch: Epoch, Kept { id_seed, results }: Kept) -> Option<Vec<WriteOutcome>> {
+pub(super) fn outcomes(
+    writes: Vec<Write>,
+    epoch: Epoch,
+    Kept { id_seed, results, .. }: Kept,
+) -> Option<Vec<WriteOutcome>> {
     let mut by_position = vec![None; writes.len()];
     for result in results {
         let position = result.position as usize;

@@ -187,6 +187,45 @@ fn a_write_by_a_query_that_a_fence_meets_is_applied_once() {
     });
 }
 
+/// An epoch has room for only a few of these scripts. The others wait in line for their second tries, and some give up.
+#[test]
+fn a_write_whose_first_try_had_no_room_is_applied_once_by_a_successor() {
+    const CLIENTS: usize = 24;
+    const BULKS: usize = 9;
+    for_seeds(1, shape, async |source| {
+        source.must("PUT /shop/_doc/1", json!({"n": 0})).await;
+        source.must("PUT /shop/_doc/2", json!({"n": 0})).await;
+        with_follower(source, async |follower| {
+            let body = json!({"script": "String s = 'x'; for (int i = 0; i < 24; i++) s += s; ctx._source.n += 1"});
+            let send = async |rig: &Rig, client: usize, timeout: &str| {
+                let request = format!("POST /shop/_update/1?timeout={timeout}");
+                try_once(rig, &request, Some(&format!("client {client}")), &body.to_string()).await
+            };
+            // Only one item of these comes to nothing.
+            let bulk = format!("{{\"index\":{{}}}}\n{{}}\n{{\"update\":{{\"_id\":\"2\"}}}}\n{body}\n");
+            let send_bulks = async |rig: &Rig, timeout: &str| {
+                let request = format!("POST /shop/_bulk?timeout={timeout}");
+                let send = async |number| try_once(rig, &request, Some(&format!("bulk {number}")), &bulk).await;
+                join_all((0..BULKS).map(send)).await;
+            };
+            send_bulks(source, "100ms").await;
+            let impatiently = async |client| send(source, client, &format!("{}ms", 40 + 4 * client)).await;
+            let first = join_all((0..CLIENTS).map(impatiently)).await;
+            let has_left_the_line = |(_, answer): &(u16, Json)| answer.to_string().contains("still busy with earlier");
+            assert!(first.iter().any(has_left_the_line), "{first:?}");
+            promote(follower, false).await;
+            for (client, (first, _)) in first.into_iter().enumerate() {
+                let retried = send(follower, client, "1m").await.0;
+                assert!(matches!((first, retried), (200, 409) | (429, 200) | (500.., 200 | 409)), "{first}, {retried}");
+            }
+            assert_eq!(follower.get("/shop/_source/1").await["n"], CLIENTS);
+            send_bulks(follower, "1m").await;
+            assert_eq!(follower.get("/shop/_count").await["count"], 2 + BULKS);
+        })
+        .await;
+    });
+}
+
 #[test]
 fn no_seq_of_a_lost_write_comes_again_in_any_index_of_any_later_successor() {
     for_seeds(1, shape, async |first| {

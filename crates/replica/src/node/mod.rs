@@ -111,6 +111,10 @@ impl Replicas {
         rpc.serve_with(self, |this, r: ReadKeptResults| async move {
             this.partition(r.partition)?.read_kept_results(r).await
         });
+        rpc.serve_with(
+            self,
+            |this, r: ListFruitless| async move { this.partition(r.partition)?.list_fruitless(r).await },
+        );
         rpc.serve_with(self, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
         rpc.serve_with(self, |this, r: CompareVectors| async move {
             this.partition(r.0.partition)?.compare_vectors(r).await

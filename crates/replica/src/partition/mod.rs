@@ -470,6 +470,14 @@ impl Partition {
         kept.map_err(|_| Refusal::Behind)
     }
 
+    pub async fn list_fruitless(self: &Arc<Self>, request: ListFruitless) -> Result<Vec<(Epoch, Fruitless)>, Refusal> {
+        self.replica.reach(request.epoch, RESULTS_WAIT).await?;
+        self.vouch_for(RESULTS, request.epoch).await?;
+        let replica = self.replica.clone();
+        let list = move || replica.read_latest(RESULTS, |kept| KeptResults::fruitless(kept, request.after));
+        self.replica.host.blocking(list).await.map_err(refusal_for)?.map_err(|_| Refusal::Behind)
+    }
+
     pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
         self.replica.ready()?;
         let replica = self.replica.clone();

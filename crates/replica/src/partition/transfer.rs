@@ -179,6 +179,9 @@ pub(super) fn unpack(parcels: &[Parcel<&[u8]>]) -> io::Result<Vec<(IndexId, Byte
         let writer = writers.entry(index).or_default();
         writer.row(seq);
         writer.term(&blob[..term_length], 1);
+        if index == RESULTS {
+            KeptResults::second_term(blob)?.into_iter().for_each(|term| writer.term(term, 1));
+        }
         numbers.into_iter().for_each(|(column, value)| writer.number(column, value));
         writer.blob(blob);
         expiry.into_iter().for_each(|at| writer.expires(at));

@@ -39,7 +39,6 @@ impl DeadFile {
     pub fn name(&self) -> String {
         format!("{:08}.dead", self.id)
     }
-
 }
 
 fn checksum_of(dir: &Dir, name: &str) -> io::Result<u64> {

@@ -3,11 +3,15 @@
 //! A key passes on with its state and its expiry. That of a request of several steps passes only once the request has had an
 //! effect or a final answer, and passes again and again for as long as its receipt lasts. A follower may be hours behind, so
 //! what it has inherited expires by its source's log time, which it carries on with its own.
+//!
+//! The key of a write's try that has come to nothing does not pass. Only the partitions know of those, so the reader of a page names them.
 
 use super::{CHUNK_TIME, Chunk, KEY_TTL, Keys, MAX_KEYS, Record, prefix};
+use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};
-use epochal_model::{Application, Epoch, Error, ErrorKind, LogTime};
+use epochal_model::{Application, Epoch, Error, ErrorKind, IdempotencyKey, KeyTag, LogTime};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// What an inherited key has for the epoch of its first use. No cluster seals that one.
 pub(super) const INHERITED: Epoch = Epoch(0);
@@ -48,6 +52,13 @@ impl Keys {
         self.add(Record::of(key, body, application), (epoch, None), now);
     }
 
+    /// What a write is told if some later try of it was decided at the source, and all before that came to nothing.
+    pub(super) fn find_inherited_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
+        self.source_clock.0?;
+        let is_inherited = |&key: &IdempotencyKey| self.use_of(key).is_some_and(|(_, epoch)| epoch == INHERITED);
+        self.find_try(wanted.of_all_later_tries().find(is_inherited)?)
+    }
+
     pub(super) fn has_lapsed_at_source(&self, chunk: &Chunk) -> bool {
         let life = (CHUNK_TIME + KEY_TTL).as_millis() as SourceTime;
         chunk.claimed.0.zip(self.source_clock.0).is_some_and(|(claimed, clock)| claimed + life < clock.theirs)
@@ -63,7 +74,13 @@ impl Keys {
 
     /// Those from a number on that were claimed between two epochs, and the number at which more may follow. Without a first
     /// epoch, it gives the inherited ones too. They have their dates from cluster version 11 on.
-    pub fn page(&self, (after, through): (Option<Epoch>, Epoch), from: u64, is_dated: bool) -> (Bytes, Option<u64>) {
+    pub fn page(
+        &self,
+        (after, through): (Option<Epoch>, Epoch),
+        from: u64,
+        except: &BTreeSet<(Epoch, KeyTag)>,
+        is_dated: bool,
+    ) -> (Bytes, Option<u64>) {
         let is_early = |epoch: Epoch| epoch != INHERITED && Some(epoch) <= after;
         let first = self.chunks.iter().rposition(|chunk| is_early(chunk.epoch) || chunk.first <= from).unwrap_or(0);
         let mut page = BytesMut::new();
@@ -71,9 +88,10 @@ impl Keys {
             let mut date = is_dated.then(|| self.date_of(chunk));
             for (record, number) in chunk.records().zip(chunk.first..).filter(|&(_, number)| number >= from) {
                 let epoch = Epoch(chunk.epoch.0 + u64::from(record.epochs));
+                let claim = (epoch, KeyTag(u64::from_le_bytes(prefix(&record.key)), record.application));
                 if page.len() >= KEYS_FOR_A_PAGE * RECORD_BYTES {
                     return (page.freeze(), Some(number));
-                } else if after < Some(epoch) && epoch <= through && !record.is_tentative {
+                } else if after < Some(epoch) && epoch <= through && !record.is_tentative && !except.contains(&claim) {
                     if let Some(date) = date.take() {
                         [&DATE[..], &date.to_le_bytes()].iter().for_each(|it| page.extend_from_slice(it));
                     }

@@ -152,10 +152,21 @@ impl Keys {
         let applied_by = |key| {
             self.find_try(key).filter(|it| !matches!(it, Repeat::Refused(Error { kind: ErrorKind::KeyReused, .. })))
         };
-        self.find_try(wanted).or_else(|| wanted.of_later_tries().find_map(applied_by))
+        let found = self.find_try(wanted).or_else(|| wanted.of_later_tries().find_map(applied_by));
+        found.or_else(|| self.find_inherited_try(wanted))
     }
 
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
+        let (record, first_use) = self.use_of(wanted)?;
+        let body = prefix(&wanted.body.to_le_bytes());
+        (first_use == INHERITED || !wanted.has_outlived(first_use)).then(|| match record.body == body {
+            true if first_use == INHERITED => Repeat::Refused(already_applied()),
+            true => Repeat::Of(first_use, Since(record.application)),
+            false => Repeat::Refused(reused()),
+        })
+    }
+
+    fn use_of(&self, wanted: IdempotencyKey) -> Option<(Record, Epoch)> {
         let key = prefix(&wanted.key.to_le_bytes());
         let body = prefix(&wanted.body.to_le_bytes());
         let is_use = |(record, _): &(Record, Epoch)| {
@@ -167,12 +178,7 @@ impl Keys {
         if found.0.body != body && found.0.application != Application::UNKNOWN {
             found = uses.find(|(record, _)| record.body == body).unwrap_or(found);
         }
-        let (record, first_use) = found;
-        (first_use == INHERITED || !wanted.has_outlived(first_use)).then(|| match record.body == body {
-            true if first_use == INHERITED => Repeat::Refused(already_applied()),
-            true => Repeat::Of(first_use, Since(record.application)),
-            false => Repeat::Refused(reused()),
-        })
+        Some(found)
     }
 
     /// Claims a key for the present epoch, unless it is taken.

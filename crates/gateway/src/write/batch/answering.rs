@@ -39,7 +39,7 @@ impl BatchTask {
             let (repeat, results) = (repeats.remove(&number), std::mem::take(&mut by_request[number as usize]));
             async move {
                 let (epoch, kept) = match repeat {
-                    None => (epoch, Kept { id_seed: request.id_seed, results }),
+                    None => (epoch, Kept { id_seed: request.id_seed, results, ..Kept::default() }),
                     Some(Repeat::Of(first, Since(application))) => {
                         let retry = Retry { key: request.key()?.of_application(application), first, retried: epoch };
                         (first, gateway.kept_results(retry, partitions).await?)

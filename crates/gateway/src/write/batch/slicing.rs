@@ -9,7 +9,7 @@ use crate::write::staging::Uploads;
 use crate::write::{Request, retry_window, sight};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{ProposalId, RESULTS, Share, Target};
 use epochal_model::cost::Grant;
 use epochal_model::{Action, Epoch, Expect, IndexId, LogTime, PartitionId, Partitioning, Slot, Write};
@@ -67,8 +67,12 @@ impl BatchTask {
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         let mut allowance = 0;
+        let is_at_11 = self.gateway.coordinator.roster().cluster_version >= ClusterVersion::V11;
         for (request, number) in self.requests.iter().zip(0..) {
-            let keep = request.key().map(|key| Keep { key: key.of_results(), id_seed: request.id_seed });
+            let keep = request.key().map(|key| {
+                let attempt = request.which_try.attempt(key, request.writes.len()).filter(|_| is_at_11);
+                Keep { key: key.of_results(), id_seed: request.id_seed, attempt: Since(attempt) }
+            });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);
