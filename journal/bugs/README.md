@@ -706,13 +706,13 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R14: The balancer gave up before a request's timeout](v11-r14-the-balancer-gave-up-early.md)
 - [R15: Behind the balancer, a search outlived its client](v11-r15-the-balancer-kept-a-search.md)
 - [A compressed bulk got a 429 for ever](v11-t-a-compressed-bulk-got-a-429-for-ever.md)
-- [A planned restart cuts off the answer to a large bulk](v11-t-a-restart-cuts-off-a-large-answer.md)
+- [A planned restart cut off the answer to a large bulk](v11-t-a-restart-cuts-off-a-large-answer.md)
 - [A steady upload used up its default timeout](v11-t-a-slow-upload-used-up-its-timeout.md)
 - [A document that was too large got a 429 for ever](v11-t-an-oversized-document-was-retried-for-ever.md)
 - [Hibernate Search rejected the index that it had made](v11-t-hibernate-rejected-its-own-index.md)
 - [Dates that Java prints were refused, or came back unreadable](v11-t-javas-dates-were-refused.md)
 - [Java's client got a 500 for a write by a query after a minute (open)](v11-t-javas-minute-ended-a-write-by-a-query.md)
-- [A salvage reads nothing of a copy whose manifest is damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
+- [A salvage read nothing of a copy whose manifest was damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
 - [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
 - [Two stories had passed by their seed](v11-two-stories-that-passed-by-their-seed.md)
 - [V1: a script of vectors read the documents that a key's filter hides](v11-v1-vector-script-read-hidden-documents.md)
