@@ -56,6 +56,8 @@ fn a_stopping_gateway_answers_the_requests_that_would_outlast_it() {
     std::thread::scope(|scope| {
         let task = scope.spawn(|| discount(&client));
         wait_until("the task has begun", || other.get("/shop/_count?q=price:990").ok()["count"] == 10);
+        // It is listed only after that step, and until then a wait for all tasks would end at once.
+        wait_until("it is listed", || client.get("/_tasks?group_by=none").ok()["tasks"] != json!([]));
         let reads = [
             ("/quiet/_changes?after=now&wait=5m&timeout=600s", 200),
             ("/shop/_search?min_epoch=999999999&timeout=600s", 503),
