@@ -18,4 +18,8 @@ If all members restart and one has a copy's disk with the worse log, they now wa
 ## What is left
 
 - At cluster version 9 there are no stamps, which is K35.
-- If the copy's log has the voting peer's seat vacant, and that peer is down or restarting, the other two recover without it.
+- If the copy's log has the voting peer's seat vacant, and that peer is down or restarting, the other two recover without it. `nor_does_one_whose_log_has_vacated_the_seat_of_a_voter_that_is_down` shows that, and is expected to fail.
+
+  The two that run have just the disks that they would have in the copy, had the returning member been given an older disk there, and then they must go on. So only the addresses can tell, and nothing can if the copy had the same ones.
+  A cure for the rest was drafted and not made: a vacancy that only one log has would not count if that log has its own member at another address. In `vetting::hear` alone that is not enough. A member that has been vetted beside the voter's better log
+  still recovers by its own if the voter dies just then. So the rule belongs in `hear_without_vacant`, which does not see the worse log's seating, and `vetting.rs` would first need addresses and voters that stop.

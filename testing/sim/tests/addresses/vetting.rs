@@ -246,3 +246,27 @@ fn nor_does_a_copys_disk_make_a_majority_with_the_member_that_returns_to_the_vac
         });
     }
 }
+
+/// An open bug. The two that run are then just as they would be in the copy, had c1 been given an older disk there.
+#[test]
+#[should_panic(expected = "left: Ok(false)")]
+fn nor_does_one_whose_log_has_vacated_the_seat_of_a_voter_that_is_down() {
+    play_with(Supported::BUILD, async |members| {
+        let world = members.world.clone();
+        world.machine("c").kill();
+        sleep(10 * SECOND).await;
+        let copies = super::let_a_copy_get_ahead(members).await;
+        world.machine("y").kill();
+        sleep(10 * SECOND).await;
+        copies.machines.iter().for_each(|machine| world.machine(machine).kill());
+        members.gateway(1).create("shop").await.unwrap();
+        sleep(4 * SECOND).await;
+        ["a", "b"].iter().for_each(|machine| world.machine(machine).kill());
+        world.machine("a").restore_disk(&world.machine("x").copy_disk());
+        [2, 0].into_iter().for_each(|seat| members.start(seat, false));
+        for seat in [0, 2].repeat(20) {
+            sleep(SECOND).await;
+            assert_ne!(members.gateway(seat).sees("shop").await, Ok(false));
+        }
+    });
+}
