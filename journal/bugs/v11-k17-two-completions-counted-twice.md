@@ -12,4 +12,10 @@
 
 **What it cost.** A kind of query, and a field in the steps.
 
-**What is left.** In a `search_as_you_type` with indexed synonyms, the same search scores lower than in OpenSearch: 0.776 against 0.820 in "tv oak", as it did before. It seems that OpenSearch counts a reading of one word in `._index_prefix`, once for each shingle that begins with it. `unfinished_synonym_scores_lower_in_a_search_box.py` shows it.
+## In a search box
+
+In a `search_as_you_type` with indexed synonyms, the same search scored lower than in OpenSearch: 0.776 against 0.820 in "tv oak". Lucene looks an unfinished reading of one word up in `._index_prefix`, which has it once for each shingle that it begins.
+Worked out by hand, that gives all five of OpenSearch's scores.
+
+From cluster version 11, such a reading makes no occurrence, and the frequency of its prefix is added to the phrase's. A group probes for it, a gateway that reads the text counts it, and a nested object has it in its record.
+The tests are the one above and `unfinished_synonym_scores_lower_in_a_search_box.py`. Such a search takes one more probe for each prefix in each round of positions.

@@ -119,23 +119,32 @@ pub struct Completed {
     pub stretch: Stretch,
     /// See [`WeighedPhrase::origins`].
     pub origins: Vec<u32>,
+    /// See [`WeighedPhrase::lone_prefixes`].
+    pub lone_prefixes: Option<(FieldId, Vec<String>)>,
 }
 
 impl PhrasePrefix {
     /// The same as [`finished`](Self::finished) gives, if that would count an occurrence once for each of its completions. In
-    /// Lucene, only those of a lone prefix count apart.
-    pub fn completed(&self, completions: &[Vec<String>]) -> Option<Completed> {
-        let each = || self.endings().map(|(whole, _)| whole).zip(completions);
-        each().find(|(whole, words)| self.stretches.len() == 1 && !whole.is_empty() && words.len() > 1)?;
+    /// Lucene, only those of a lone prefix count apart, and such a one counts in the field of the `prefixes` if that has it.
+    pub fn completed(&self, completions: &[Vec<String>], prefixes: Option<FieldId>) -> Option<Completed> {
+        let is_apart = |(whole, prefix): &(&[Option<String>], &String)| {
+            prefixes.is_some() && whole.is_empty() && crate::Variety::is_indexed_prefix(prefix)
+        };
+        let lone = Vec::from_iter(self.endings().filter(is_apart).map(|(_, prefix)| prefix.clone()));
+        let lone_prefixes = prefixes.zip(Some(lone).filter(|lone| !lone.is_empty()));
+        let each = || self.endings().zip(completions);
+        let longer = || each().filter(|((whole, _), _)| self.stretches.len() == 1 && !whole.is_empty());
+        longer().find(|(_, words)| words.len() > 1 || lone_prefixes.is_some())?;
         let (mut stretch, mut origins) = (Stretch::new(), Vec::new());
-        for (whole, words) in each() {
+        for (ending @ (whole, _), words) in each() {
             let first = stretch.len();
             for word in words {
-                origins.push(if whole.is_empty() { stretch.len() } else { first } as u32);
+                let origin = if whole.is_empty() { stretch.len() } else { first } as u32;
+                origins.push(if is_apart(&ending) { WeighedPhrase::COUNTED_APART } else { origin });
                 stretch.push([whole, &[Some(word.clone())]].concat());
             }
         }
-        Some(Completed { field: self.field, stretch, origins })
+        Some(Completed { field: self.field, stretch, origins, lone_prefixes })
     }
 
     /// The readings of its last stretch, each as its whole words and its prefix.
@@ -198,6 +207,14 @@ pub struct WeighedPhrase {
     /// A number for each reading of the first stretch, or none at all. Neighbours with the same number complete one unfinished
     /// reading, and make one occurrence where several of them begin.
     pub origins: Since<11, Vec<u32>>,
+    /// A [field of prefixes](crate::Schema::prefix_field), and terms of it whose frequencies are added to the phrase's. Each stands for a
+    /// reading of one unfinished word, which Lucene counts once for each shingle that it begins.
+    pub lone_prefixes: Since<11, Option<(FieldId, Vec<String>)>>,
+}
+
+impl WeighedPhrase {
+    /// The origin of a reading that completes one of the `lone_prefixes`. It makes no occurrence of its own.
+    pub const COUNTED_APART: u32 = u32::MAX;
 }
 
 /// Matches the documents that have all of some words of a phrase, with the highest score that the phrase can have in each.

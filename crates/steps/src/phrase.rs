@@ -32,24 +32,30 @@ pub struct NumberedPhrase {
     slop: u32,
     shares_positions: Since<9, bool>,
     origins: Since<11, Vec<u32>>,
+    /// See [`WeighedPhrase::lone_prefixes`].
+    pub lone_prefixes: Since<11, Vec<(Term, Place)>>,
 }
 
 impl NumberedPhrase {
     pub fn new(
         index: &Index,
-        WeighedPhrase { field, stretches, slop, shares_positions, origins, .. }: &WeighedPhrase,
+        WeighedPhrase { field, stretches, slop, shares_positions, origins, lone_prefixes, .. }: &WeighedPhrase,
     ) -> NumberedPhrase {
         let mut numbers = BTreeMap::from_iter(stretches.iter().flatten().flatten().flatten().map(|word| (word, 0)));
         numbers.values_mut().zip(0..).for_each(|(number, place)| *number = place);
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_ref().map(|it| numbers[it])).collect();
         let terms = numbers.keys().map(|word| Term::new(*field, word.as_bytes()));
+        let placed = |term: Term| (term.clone(), Place::of(index, &term));
+        let lone =
+            lone_prefixes.0.iter().flat_map(|(field, all)| all.iter().map(|it| Term::new(*field, it.as_bytes())));
         NumberedPhrase {
             field: *field,
-            words: terms.map(|term| (term.clone(), Place::of(index, &term))).collect(),
+            words: terms.map(placed).collect(),
             stretches: stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect(),
             slop: *slop,
             shares_positions: *shares_positions,
             origins: origins.clone(),
+            lone_prefixes: Since(lone.map(placed).collect()),
         }
     }
 
@@ -174,7 +180,9 @@ pub fn occurrences<'a, W>(
     let beginnings = starts.flat_map(move |start| {
         let fitting = stretches.iter().take(1).flatten().enumerate().filter(move |(_, reading)| fits(reading, start));
         let mut last = None;
-        let is_new = move |(place, _): &(usize, _)| origins.get(*place).is_none_or(|it| last.replace(it) != Some(it));
+        let is_new = move |(place, _): &(usize, _)| {
+            origins.get(*place).is_none_or(|it| *it != WeighedPhrase::COUNTED_APART && last.replace(it) != Some(it))
+        };
         fitting.filter(is_new).map(move |(_, reading)| start..start + reading.len())
     });
     let mut ends = Vec::new();

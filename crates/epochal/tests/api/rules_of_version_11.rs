@@ -155,19 +155,30 @@ fn an_unfinished_synonym_counts_once_for_all_of_its_completions_at_one_position(
     let text = json!({"type": "text", "analyzer": "flat", "search_analyzer": "graph"});
     let mut phrased = text.clone();
     phrased["index_phrases"] = true.into();
-    let fields = json!({"plain": text, "phrased": phrased, "part": {"type": "nested", "properties": {"text": text}}});
+    let mut search_box = text.clone();
+    search_box["type"] = "search_as_you_type".into();
+    let part = json!({"type": "nested", "properties": {"text": text, "box": search_box}});
+    let fields = json!({"plain": text, "phrased": phrased, "box": search_box, "part": part});
     client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": fields}})).ok();
     let long = "tv sofa".to_owned() + &" oak".repeat(100);
     for (id, it) in
         ["tv sofa", "tv oak", "television settee oak", "tv sofa oak tv sofa", "oak", &long].iter().enumerate()
     {
-        client.put(&format!("/shop/_doc/{id}"), json!({"plain": it, "phrased": it, "part": {"text": it}})).ok();
+        let source = json!({"plain": it, "phrased": it, "box": it, "part": {"text": it, "box": it}});
+        client.put(&format!("/shop/_doc/{id}"), source).ok();
     }
     let typed = |field: &str| json!({"match_phrase_prefix": {field: "tv"}});
     for query in [typed("plain"), typed("phrased"), json!({"nested": {"path": "part", "query": typed("part.text")}})] {
         let answer = client.post("/shop/_search", json!({"query": query})).ok();
         let scores = Vec::from_iter(hits(&answer).iter().map(|hit| format!("{:.3}", hit["_score"].as_f64().unwrap())));
         assert_eq!(scores, ["1.390", "1.315", "1.315", "1.100", "0.498"], "{query}");
+    }
+    // In a search box, "tv" counts once for each shingle that it begins.
+    for query in [typed("box"), json!({"nested": {"path": "part", "query": typed("part.box")}})] {
+        let answer = client.post("/shop/_search", json!({"query": query})).ok();
+        let scores = Vec::from_iter(hits(&answer).iter().map(|hit| hit["_score"].as_f64().unwrap()));
+        let are_near = scores.iter().zip([0.869, 0.843, 0.8195, 0.649, 0.446]).all(|(a, b)| (a - b).abs() < 0.001);
+        assert!(scores.len() == 5 && are_near, "{query}: {scores:?}");
     }
 }
 

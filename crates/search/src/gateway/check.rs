@@ -249,6 +249,11 @@ pub struct Texts<'a> {
 }
 
 impl Texts<'_> {
+    /// The same texts, with the words that one of their field's multi-fields has for them.
+    pub fn as_in(&self, field: FieldId) -> Self {
+        Texts { analyzer: Analyzer::of_documents(self.schema, self.schema.field(field)), ..*self }
+    }
+
     /// Visits them, by the mapping that the document was written under.
     pub fn each(&self, each: impl FnMut(&str)) -> Result<(), Error> {
         let extent = self.schema.extent_at(self.written).unwrap_or(self.schema.extent());

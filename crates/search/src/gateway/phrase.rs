@@ -60,6 +60,7 @@ pub struct Phrase {
     numbers: HashMap<String, u32>,
     stretches: Vec<Vec<Vec<Word>>>,
     origins: Vec<u32>,
+    lone_prefixes: Option<(FieldId, Vec<String>)>,
     slop: u32,
     filled: Vec<FilledPlace>,
     weight: Weight,
@@ -70,7 +71,9 @@ pub struct Phrase {
 }
 
 impl Phrase {
-    pub fn new(WeighedPhrase { stretches, slop, shares_positions, weight, origins, .. }: &WeighedPhrase) -> Phrase {
+    pub fn new(
+        WeighedPhrase { stretches, slop, shares_positions, weight, origins, lone_prefixes, .. }: &WeighedPhrase,
+    ) -> Phrase {
         let words = stretches.iter().flatten().flatten().flatten();
         let numbers: HashMap<String, u32> = words.cloned().zip(0..).collect();
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_deref().map(|it| numbers[it])).collect();
@@ -86,7 +89,17 @@ impl Phrase {
         let filled = filled_places(stretches.iter().map(|it| it.iter().flatten().flatten()), shares_positions.0);
         let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
         let (origins, comparisons) = (origins.0.clone(), comparisons.max(1));
-        Phrase { numbers, stretches, origins, slop: *slop, filled, weight: *weight, counts_repeats: false, comparisons }
+        Phrase {
+            numbers,
+            stretches,
+            origins,
+            lone_prefixes: lone_prefixes.0.clone(),
+            slop: *slop,
+            filled,
+            weight: *weight,
+            counts_repeats: false,
+            comparisons,
+        }
     }
 
     /// The same in the prefixes of a `search_as_you_type`, where Lucene counts a word once for each shingle that it begins.
@@ -117,12 +130,19 @@ impl Phrase {
             places.push(start..words.first.len());
         })?;
         words.others.sort_unstable();
+        let mut lone = 0;
+        if let Some((field, prefixes)) = &self.lone_prefixes {
+            let texts = texts.as_in(*field);
+            texts.each(|text| {
+                texts.each_word(text, |word, _| lone += prefixes.iter().filter(|it| *it == word).count())
+            })?;
+        }
         // N-grams and shingles make more words than were allowed for.
         let excess = tokens.saturating_sub(texts.source.len() / 2);
         let scratch = account.part();
         scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
         yielder.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
-        let mut frequency = 0.0;
+        let mut frequency = lone as f32;
         for place in places {
             frequency += match self.slop {
                 0 => self.frequency(&words, place, yielder).await? as f32,

@@ -17,6 +17,7 @@ pub(super) struct Wording {
     pub stretches: Vec<Stretch>,
     slop: u32,
     origins: Vec<u32>,
+    lone_prefixes: Option<(FieldId, Vec<String>)>,
 }
 
 impl Wording {
@@ -28,12 +29,14 @@ impl Wording {
             Query::Completed(it) => (it.field, vec![it.stretch.clone()], 0, it.origins.clone()),
             _ => return None,
         };
-        Some(Wording { field, stretches, slop, origins })
+        let lone_prefixes = if let Query::Completed(it) = query { it.lone_prefixes.clone() } else { None };
+        Some(Wording { field, stretches, slop, origins, lone_prefixes })
     }
 
     pub fn weighed(self, weight: Weight) -> WeighedPhrase {
-        let Wording { field, stretches, slop, origins } = self;
-        WeighedPhrase { field, stretches, slop, shares_positions: Since(slop > 0), weight, origins: Since(origins) }
+        let Wording { field, stretches, slop, origins, lone_prefixes } = self;
+        let (origins, lone_prefixes) = (Since(origins), Since(lone_prefixes));
+        WeighedPhrase { field, stretches, slop, shares_positions: Since(slop > 0), weight, origins, lone_prefixes }
     }
 }
 

@@ -101,7 +101,12 @@ impl<G: Groups> Searcher<'_, G> {
         let field = self.index.schema.field(id);
         let may_be_misplaced = filter.is_empty() && may_misplace_shingles(&self.index.schema, field);
         let misplaced = prefixes.filter(|_| may_be_misplaced).and_then(|it| by_prefixes(phrase, &found, it, weight));
-        let completed = phrase.completed(&completions).filter(|_| self.groups.cluster_version() >= ClusterVersion::V11);
+        let schema = &self.index.schema;
+        let complete_prefixes =
+            prefixes.filter(|&it| Analyzer::of_documents(schema, schema.field(it)).has_every_shingle());
+        let completed = phrase
+            .completed(&completions, complete_prefixes)
+            .filter(|_| self.groups.cluster_version() >= ClusterVersion::V11);
         let finished = completed.map_or(Query::Phrase(id, found), |it| Query::Completed(it.into()));
         let must = vec![Query::Boost(finished.into(), factor)];
         let mut query = Query::Bool(Bool { must, filter, ..Bool::default() });

@@ -9,15 +9,15 @@ use super::candidates::{Candidates, Values, places_where};
 use super::evaluate;
 use super::pass::{Execution, Purpose};
 use super::verify::Site;
-use crate::condition::Truth;
+use crate::condition::{ListId, Truth};
 use crate::order::{self, Threshold};
 use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::phrase::{Matcher, NumberedPhrase, PhraseList};
-use crate::step::{Pass, PositionsWanted, Reply, Request, Step, WordPositions, unexpected};
+use crate::step::{Pass, PositionsWanted, Probe, ProbedList, Reply, Request, Step, WordPositions, unexpected};
 use epochal_model::{Account, ColumnId, Error, FieldId, GroupId, Position, Seq, TaggedWord};
 use epochal_store::{Frequency, Snapshot};
 use futures::future::try_join_all;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A candidate's positions take as long to read as so many are probed for.
 const PROBES_PER_TEXT: usize = 4;
@@ -387,7 +387,30 @@ impl<P: Peers> Site<'_, P> {
                 self.peers.pause().await;
             }
         }
-        Ok(Some((frequencies, steps)))
+        let further_steps = self.add_lone_prefixes(phrase, wanted, &mut frequencies).await?;
+        Ok(Some((frequencies, steps + further_steps)))
+    }
+
+    /// Gives the steps to other groups that this took. A version's posting is in one piece of a split list.
+    async fn add_lone_prefixes(&self, phrase: &NumberedPhrase, wanted: &[Seq], sums: &mut [f32]) -> Result<u32, Error> {
+        let mut steps = 0;
+        for (term, place) in &phrase.lone_prefixes.0 {
+            for group in BTreeSet::from_iter(place.groups()) {
+                let (terms, pattern) = ([term.clone()].into(), Default::default());
+                let list = ProbedList { id: ListId(0), terms, is_scored: true, measure: false, pattern };
+                let probes = vec![Probe { lists: vec![list], seqs: PackedSeqs::new(wanted) }];
+                let reply = match group == self.group {
+                    true => super::probe::answer(self.snapshot, group, &probes)?,
+                    false => self.peers.ask(group, Step(Request::Probe(probes))).await?.0,
+                };
+                let Reply::Probed { frequencies, .. } = reply else { return Err(unexpected(group)) };
+                let mut found = Vec::new();
+                frequencies.first().ok_or_else(|| unexpected(group))?.unpack(wanted.len(), &mut found)?;
+                sums.iter_mut().zip(found).for_each(|(sum, frequency)| *sum += frequency as f32);
+                steps += u32::from(group != self.group);
+            }
+        }
+        Ok(steps)
     }
 
     /// The words to ask about first, and those that wait for the candidates which these leave. That is worth a round if the

@@ -132,8 +132,13 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
             return bm25(*weight, frequency as f32, values);
         }
         Query::WeighedPhrase(phrase) => {
+            let lone = phrase.lone_prefixes.0.as_ref().and_then(|(field, prefixes)| {
+                let equals = |term| prefixes.iter().filter(move |prefix| prefix.as_bytes() == term);
+                Some(terms(values(field)?).flat_map(equals).count())
+            });
             let values = values(&phrase.field)?;
-            return bm25(phrase.weight, values.texts().map(|text| phrase_frequency(phrase, text)).sum(), values);
+            let frequency: f32 = values.texts().map(|text| phrase_frequency(phrase, text)).sum();
+            return bm25(phrase.weight, frequency + lone.unwrap_or(0) as f32, values);
         }
         Query::Boost(inner, factor) => return Some(times(score(inner, object)?, f64::from(*factor))),
         Query::Best(options, others) => {
