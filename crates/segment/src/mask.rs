@@ -84,6 +84,12 @@ impl Masks {
         self.0.iter().map(|(_, mask)| mask.count_ones() as usize).sum()
     }
 
+    /// Whether it has more than so many. It counts no further.
+    #[inline]
+    pub fn has_over(&self, postings: usize) -> bool {
+        self.0.iter().try_fold(postings, |left, (_, mask)| left.checked_sub(mask.count_ones() as usize)).is_none()
+    }
+
     /// The blocks that have any, each with its mask.
     #[inline]
     pub fn blocks(&self) -> impl DoubleEndedIterator<Item = (usize, Mask)> + ExactSizeIterator + Clone {

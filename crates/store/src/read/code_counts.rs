@@ -73,7 +73,7 @@ fn wide(stored: &[u8], shift: u32, mask: u16) -> impl Fn(usize) -> u16x8 {
 struct Counter<'c> {
     counts: &'c mut [u32],
     /// The first `len` have yet to be counted.
-    packed: [u16; BATCH + BLOCK],
+    packed: [u16; BATCH + BLOCK + LANES],
     len: usize,
     /// The code that is counted apart.
     common: Option<u16>,
@@ -101,10 +101,10 @@ impl<'c> Counter<'c> {
             self.common = (same.count_ones() >= MIN_COMMON).then_some(code);
             wanted &= !same;
         }
-        let (room, mut len) = (&mut self.packed[self.len % BATCH..][..BLOCK], 0);
+        let (room, mut len) = (&mut self.packed[self.len % BATCH..][..BLOCK + LANES], 0);
         for (group, lanes) in wanted.to_le_bytes().into_iter().enumerate() {
             let packed = cast::<_, u8x16>(codes(group)).shuffle(PACKINGS[usize::from(lanes)].into());
-            room[len..len + LANES].copy_from_slice(&cast::<_, [u16; LANES]>(packed));
+            room[len % BLOCK..][..LANES].copy_from_slice(&cast::<_, [u16; LANES]>(packed));
             len += lanes.count_ones() as usize;
         }
         self.len += len;

@@ -9,12 +9,16 @@ use crate::memtable::sliced_block::ValueTest;
 use crate::{BLOCK, Mask};
 use epochal_segment::column::Bounds;
 use epochal_segment::mask::{self, Masks, Verdict};
-use epochal_segment::{CONTENT_BYTES, CodeBits, CodeRanges, Payload, Stride, each_item};
+use epochal_segment::{CONTENT_BYTES, CodeBits, CodeRanges, ListBounds, Payload, Stride, each_item};
 use std::ops::{Range, RangeInclusive};
-use wide::{u8x16, u16x8};
+use wide::bytemuck::cast;
+use wide::{i8x16, u16x8};
 
 /// How many postings ahead the cache miss of a code is started.
 const AHEAD: usize = 32;
+/// Of so many blocks or more, the bounds of a few tell whether those of the others are worth reading.
+const MIN_BLOCKS_TO_SAMPLE: usize = 256;
+const SAMPLED_BLOCKS: usize = 8;
 
 /// The values that a column is tested for.
 #[derive(Clone, Debug)]
@@ -75,6 +79,19 @@ impl<'a> Sieve<'a> {
         // For a few postings, their own codes are fewer bytes than the bounds.
         let bounds = self.postings.block_bounds(numbers).filter(|_| !codes.is_some_and(|it| it.are_sparse(&wanted)));
         let mut certain = Masks::NONE;
+        // Unless values go with seqs, as dates do, or few pass, they decide nothing, and the codes have to be read after all.
+        let are_of_use = |bounds: &ListBounds| {
+            let (mut sample, mut decided) = (Masks::NONE, 0);
+            wanted
+                .blocks()
+                .step_by(wanted.blocks().len() / SAMPLED_BLOCKS)
+                .for_each(|(at, mask)| sample.push(at, mask));
+            bounds
+                .each_of(&sample, |_, _, it| decided += usize::from(!interval.may_pass(it) || interval.must_pass(it)));
+            decided > 0
+        };
+        let bounds =
+            bounds.filter(|it| codes.is_none() || wanted.blocks().len() < MIN_BLOCKS_TO_SAMPLE || are_of_use(it));
         if let Some(bounds) = bounds {
             let mut open = Masks::like(&wanted);
             bounds.each_of(&wanted, |block, mask, bounds| match mask & all_if(interval.may_pass(bounds)) {
@@ -217,7 +234,7 @@ impl<'a> Sieve<'a> {
 impl Codes<'_> {
     /// Whether a line for each posting is fewer lines than their blocks' codes take.
     pub fn are_sparse(&self, wanted: &Masks) -> bool {
-        wanted.len() <= wanted.blocks().len() * (self.stride.block_bytes() / CONTENT_BYTES)
+        !wanted.has_over(wanted.blocks().len() * (self.stride.block_bytes() / CONTENT_BYTES))
     }
 
     /// Shows all the codes of each block that has a wanted posting.
@@ -284,6 +301,22 @@ impl Codes<'_> {
             return Verdict { possible: wanted.filter(codes.iter().map(passes)), open };
         }
         let mut verdict = Verdict::exactly(Masks::like(wanted));
+        if let (8, false, false) = (self.stride.bits, takes_missing, possible.is_empty()) {
+            let (all, sure) = (ByteRange::new(possible), Some(certain).filter(|it| !it.is_empty()).map(ByteRange::new));
+            if certain == possible {
+                self.each_stored_block(wanted, |block, mask, codes| {
+                    verdict.possible.push(block, mask & all.test(codes))
+                });
+                return verdict;
+            }
+            verdict.open.reserve(wanted.blocks().len());
+            self.each_stored_block(wanted, |block, mask, codes| {
+                let passing = mask & all.test(codes);
+                verdict.possible.push(block, passing);
+                verdict.open.push(block, passing & !sure.map_or(0, |sure| sure.test(codes)));
+            });
+            return verdict;
+        }
         self.each_block(wanted, |block, mask, codes| {
             let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
             let passing = mask & codes_within(codes, possible);
@@ -301,22 +334,53 @@ fn all_if(is_so: bool) -> Mask {
     Mask::from(is_so).wrapping_neg()
 }
 
+/// Some codes of one byte. They are shifted to the top of the signed numbers, where one comparison tells them from the others.
+#[derive(Clone, Copy)]
+struct ByteRange {
+    shift: i8x16,
+    lowest: i8x16,
+}
+
+impl ByteRange {
+    /// It must have some.
+    #[inline]
+    fn new(codes: &Range<u32>) -> ByteRange {
+        let shift = i8::MAX.wrapping_sub((codes.end - 1) as i8);
+        ByteRange { shift: i8x16::splat(shift), lowest: i8x16::splat((codes.start as i8).wrapping_add(shift)) }
+    }
+
+    /// The postings of a block that have one of them.
+    #[inline(always)]
+    fn test(self, codes: &[u8]) -> Mask {
+        let codes: &[[u8; 16]; BLOCK / 16] = codes.as_chunks().0.first_chunk().expect("each has a byte");
+        let outside = |&codes: &[u8; 16]| self.lowest.simd_gt(cast::<_, i8x16>(codes) + self.shift).to_bitmask();
+        let half = |codes: &[[u8; 16]]| codes.iter().rfold(0, |all: u64, codes| all << 16 | u64::from(outside(codes)));
+        !(Mask::from(half(&codes[4..])) << 64 | Mask::from(half(&codes[..4])))
+    }
+}
+
 /// The postings of a block whose codes, of one byte or two, are in a range.
 #[inline]
 fn codes_within(codes: &[u8], range: &Range<u32>) -> Mask {
     let Some(last) = (range.len() as u32).checked_sub(1) else { return 0 };
+    if codes.len() == BLOCK {
+        return ByteRange::new(range).test(codes);
+    }
     let mut bytes = [0; BLOCK / 8];
-    if let Ok(codes) = <&[u8; BLOCK]>::try_from(codes) {
-        for (&codes, out) in codes.as_chunks().0.iter().zip(bytes.as_chunks_mut().0) {
-            let distances = u8x16::from(codes) - u8x16::splat(range.start as u8);
-            *out = (distances.min(u8x16::splat(last as u8)).simd_eq(distances).to_bitmask() as u16).to_le_bytes();
-        }
-    } else {
-        let codes: &[[u8; 2]; BLOCK] = codes.as_chunks().0.try_into().expect("a code has one byte or two");
-        for (codes, out) in codes.as_chunks().0.iter().zip(&mut bytes) {
-            let distances = u16x8::from(codes.map(u16::from_le_bytes) as [u16; 8]) - u16x8::splat(range.start as u16);
-            *out = distances.min(u16x8::splat(last as u16)).simd_eq(distances).to_bitmask() as u8;
-        }
+    let codes: &[[u8; 2]; BLOCK] = codes.as_chunks().0.try_into().expect("a code has one byte or two");
+    for (codes, out) in codes.as_chunks().0.iter().zip(&mut bytes) {
+        let distances = u16x8::from(codes.map(u16::from_le_bytes) as [u16; 8]) - u16x8::splat(range.start as u16);
+        *out = distances.min(u16x8::splat(last as u16)).simd_eq(distances).to_bitmask() as u8;
     }
     Mask::from_le_bytes(bytes)
+}
+
+#[test]
+fn every_range_of_bytes_has_just_its_own_codes() {
+    for first in [0, 128] {
+        let codes: [u8; BLOCK] = std::array::from_fn(|place| first + place as u8);
+        for range in (0..256).flat_map(|start| (start..=256).map(move |end| start..end)) {
+            assert_eq!(codes_within(&codes, &range), mask::passing(&codes, |code| range.contains(&code.into())));
+        }
+    }
 }
