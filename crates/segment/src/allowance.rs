@@ -46,6 +46,12 @@ impl Grant {
         self.allowance.left.fetch_update(Relaxed, Relaxed, less).map(|_| self.bytes += bytes).is_ok()
     }
 
+    /// The same for one that is bounded by itself, and so may use the reserve.
+    pub fn resize(&mut self, bytes: usize) -> bool {
+        let left = |left: usize| (left + self.bytes).checked_sub(bytes);
+        self.allowance.left.fetch_update(Relaxed, Relaxed, left).map(|_| self.bytes = bytes).is_ok()
+    }
+
     pub fn shrink(&mut self, bytes: usize) {
         self.bytes -= bytes;
         self.allowance.left.fetch_add(bytes, Relaxed);

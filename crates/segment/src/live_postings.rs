@@ -311,10 +311,10 @@ impl LiveView<'_> {
     }
 
     /// Offers what this one has.
-    pub fn offer(&mut self, tally: Tally, allowance: &Arc<Allowance>) {
+    pub fn offer(&mut self, tally: Tally, is_likely_again: bool, allowance: &Arc<Allowance>) {
         assert_eq!(tally.epoch, self.epoch, "a tally is of the search's epoch");
         if let Ok((mut state, killed_later, _)) = self.lock() {
-            state.tallies.offer(tally, killed_later, allowance);
+            state.tallies.offer(tally, is_likely_again, killed_later, allowance);
         }
     }
 

@@ -7,7 +7,7 @@
 use super::Peers;
 use super::pass::Execution;
 use super::scan::Source;
-use crate::condition::Condition;
+use crate::condition::{Condition, Predicate};
 use crate::shortcut::Shortcut;
 use crate::step::{Counted, Goal, Pass};
 use epochal_compat::encode;
@@ -51,6 +51,14 @@ fn spell(condition: &Condition, pass: &Pass, key: &mut Vec<u8>) -> Option<()> {
     key.extend_from_slice(&head);
     (key.len() <= MAX_KEY_BYTES).then_some(())?;
     inner.iter().try_for_each(|clause| spell(clause, pass, key))
+}
+
+/// Whether it has a range of numbers or an area. Few searches choose the same, unlike keywords.
+fn has_free_bounds(condition: &Condition) -> bool {
+    condition.clauses().iter().any(|clause| match clause {
+        Condition::Column { predicate, .. } => matches!(**predicate, Predicate::NumberRange(..) | Predicate::Within(_)),
+        _ => false,
+    })
 }
 
 fn is_long(pass: &Pass, postings: usize) -> bool {
@@ -113,7 +121,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             && u64::from(matches) == self.counters.total.count() - before
             && size_of_val(counts) <= stretch.len()
         {
-            liveness.keep_tally(key, stretch, matches, counts);
+            liveness.keep_tally((key, !has_free_bounds(&self.pass.condition)), stretch, matches, counts);
         }
     }
 }
