@@ -32,12 +32,10 @@ impl<'a> ListRows<'a> {
         }
     }
 
-    /// Starts the first cache miss of reading a row.
-    #[inline]
-    pub fn prefetch(&self, row: RowId) {
-        match self {
-            ListRows::Own(rows) => prefetch_record(rows.segment, row),
-            ListRows::Members(_, rows) => rows.prefetch(row),
+    /// Puts the rows of many lists, each with a number, in an order in which they are quick to read.
+    pub fn arrange(&self, rows: &mut Vec<(RowId, u32)>) {
+        if let ListRows::Members(_, members) = self {
+            members.arrange(rows);
         }
     }
 
@@ -50,12 +48,12 @@ impl<'a> ListRows<'a> {
         }
     }
 
-    /// See [`BlockRows::fields`].
+    /// See [`BlockRows::fields`]. The column is at this place in the header.
     #[inline]
-    pub fn fields(&mut self, layout: &Layout) -> &[u64] {
+    pub fn fields(&mut self, place: usize, layout: &Layout) -> &[u64] {
         match self {
             ListRows::Own(rows) => rows.fields(layout),
-            ListRows::Members(_, rows) => rows.fields(layout),
+            ListRows::Members(_, rows) => rows.fields(place, layout),
         }
     }
 
@@ -99,7 +97,7 @@ impl<'a> BlockRows<'a> {
         }
     }
 
-    /// Turns to the first block of these rows. The others are likely to be next.
+    /// Turns to the first block of these rows, which may be in any order. The others are likely to be next.
     #[inline]
     pub fn seek(&mut self, rows: &[RowId]) {
         rows[..rows.len().min(2 * BLOCK)].clone_into(&mut self.rows);
@@ -143,18 +141,17 @@ impl<'a> BlockRows<'a> {
         let start = at.min(first.len().saturating_sub(CONTENT_BYTES));
         self.loaded = start..first.len().min(start + CONTENT_BYTES);
         let bits = self.segment.record_bits.min(8 * self.loaded.len());
-        // Rows ascend, and neighbours share their lines. Which do cannot be predicted, so each is written, and then kept or not.
-        let (mut lines, mut next) = (0, 0);
+        // Neighbours share their lines. Which do cannot be predicted, so each is written, and then kept or not.
+        let (mut lines, mut latest) = (0, usize::MAX);
         for (start_in_lines, &row) in self.starts.iter_mut().zip(&self.rows[..self.len]) {
             let bit = self.segment.first_bit(row) + 8 * start;
             let (number, offset) = (bit / CONTENT_BITS, bit % CONTENT_BITS);
             let last = number + usize::from(offset + bits > CONTENT_BITS);
             for number in [number, last] {
                 self.numbers[lines % (2 * BLOCK)] = number;
-                lines += usize::from(number >= next);
-                next = next.max(number + 1);
+                lines += usize::from(std::mem::replace(&mut latest, number) != number);
             }
-            *start_in_lines = ((lines - (next - number)) * CONTENT_BITS + offset) as u32;
+            *start_in_lines = ((lines - 1 - (last - number)) * CONTENT_BITS + offset) as u32;
         }
         file.gather(&self.numbers[..lines], &mut *self.lines);
     }

@@ -31,7 +31,7 @@ pub struct Stretch<'a> {
 pub struct ListEncoder<'a> {
     rows: &'a Rows,
     style: Style,
-    pub block_rows: ListRows<'a>,
+    block_rows: ListRows<'a>,
     pub payload: PayloadWriter<'a>,
     columns: Vec<Column<'a>>,
     /// The places of those that a block reads, by [`plan_of`] its list.
@@ -85,11 +85,35 @@ impl<'a> ListEncoder<'a> {
         }
     }
 
+    /// Reads the rows of the next lists that [have short records](PayloadWriter::has_short_records), each given with its place among
+    /// those. Most lists have a posting or two, so rows are taken a block at a time, whatever their lists.
+    pub fn read_ahead(&mut self, mut numbered: Vec<(RowId, u32)>) {
+        let contents = Contents { has_values: true, ..Contents::default() };
+        if numbered.is_empty() {
+            return;
+        }
+        self.block_rows.arrange(&mut numbered);
+        let rows = Vec::from_iter(numbered.iter().map(|&(row, _)| row));
+        self.payload.prepare(rows.len());
+        for (block, first) in numbered.chunks(BLOCK).zip((0..).step_by(BLOCK)) {
+            self.block_rows.seek(&rows[first..]);
+            for &place in &self.plans[plan_of(contents, false)] {
+                let layout = self.columns[place].cells.layout;
+                self.payload.add(contents, place, layout, self.block_rows.fields(place, layout));
+            }
+            self.payload.keep_block(block.iter().map(|&(_, place)| place));
+        }
+    }
+
     /// Appends a whole list of one block.
     #[inline]
     pub fn put_short(&mut self, contents: Contents, list: Stretch<'_>, out: &mut Vec<u8>) {
         if contents != Contents::default() {
-            self.read_block(contents, false, &list.rows[..list.offsets.len()]);
+            if self.payload.has_short_records(contents) {
+                self.payload.take_prepared(list.offsets.len());
+            } else if contents.is_long {
+                self.read_block(contents, false, &list.rows[..list.offsets.len()]);
+            }
             self.payload.end_superblock(contents, list, out);
         }
         block::put(out, None, list.offsets, list.frequencies);
@@ -152,7 +176,7 @@ impl<'a> ListEncoder<'a> {
                 bounds.missing = self.block_rows.each_value(cells, |value| bounds.include(value));
                 bounds
             } else {
-                let fields = self.block_rows.fields(layout);
+                let fields = self.block_rows.fields(place, layout);
                 self.payload.add(contents, place, layout, fields);
                 if !(has_bounds && layout.bounded) {
                     continue;

@@ -1,7 +1,7 @@
 //! Takes each term's postings from the sources of a segment, and writes their lists and their dictionary.
 //!
-//! Most lists have a posting or two, and would spend their time waiting for a row. So short lists queue while their rows
-//! are fetched. A long one is encoded a superblock at a time.
+//! Most lists have a posting or two, and would spend their time waiting for a row. So short lists queue, and their rows
+//! are read together. A long one is encoded a superblock at a time.
 
 use super::Style;
 use super::block_rows::ListRows;
@@ -19,9 +19,11 @@ use epochal_model::{Head, Seq, Signature};
 use epochal_platform::Dir;
 use std::{io, ops::Range};
 
-const MAX_QUEUED: usize = 32;
-/// So many rows of a list that queues are fetched meanwhile.
-const FEW_ROWS: usize = 8;
+/// The queue is written once it has so many lists, or so many postings. Those then stay in the first levels of cache.
+const MAX_QUEUED: usize = 256;
+const MAX_QUEUED_POSTINGS: usize = 2048;
+/// A simulation shrinks it to no fewer lists than these.
+const MIN_MAX_QUEUED: usize = 32;
 
 pub struct ListWriter<'a> {
     rows: &'a Rows,
@@ -34,6 +36,7 @@ pub struct ListWriter<'a> {
     pub features: FeatureWriter,
     min_featured_postings: usize,
     queue: Vec<Queued>,
+    max_queued: usize,
     /// The attachments, the features and the long terms of those.
     queued_bytes: Vec<u8>,
     /// Their postings, and from `start` on those of the present list that have not been encoded.
@@ -107,6 +110,7 @@ impl<'a> ListWriter<'a> {
             features: FeatureWriter::default(),
             min_featured_postings: style.min_featured_postings(rows.len(), dir),
             queue: Vec::new(),
+            max_queued: dir.limit(MAX_QUEUED).max(MIN_MAX_QUEUED),
             queued_bytes: Vec::new(),
             postings: Postings::default(),
             start: 0,
@@ -178,10 +182,6 @@ impl<'a> ListWriter<'a> {
             self.features.forget();
         }
         let contents = if len > 0 { self.choose() } else { Contents::default() };
-        if contents.has_values && self.rows.covered.short.bits > 0 {
-            let rows = self.postings.rows[self.start..].iter().take(FEW_ROWS);
-            rows.for_each(|&row| self.encoder.block_rows.prefetch(row));
-        }
         let bytes = &mut self.queued_bytes;
         assert_eq!(self.attachments.len(), len * usize::from(contents.attachment_bytes), "all or none have one");
         if contents.attachment_bytes > 0 {
@@ -196,7 +196,7 @@ impl<'a> ListWriter<'a> {
         }
         self.queue.push(Queued { head: self.head, net, contents, len: len as u32, feature_bytes, term_bytes });
         self.start += len;
-        if self.queue.len() < MAX_QUEUED { Ok(()) } else { self.write_queue() }
+        if self.queue.len() < self.max_queued && self.start < MAX_QUEUED_POSTINGS { Ok(()) } else { self.write_queue() }
     }
 
     /// About how many it has written.
@@ -235,6 +235,15 @@ impl<'a> ListWriter<'a> {
     }
 
     fn write_queue(&mut self) -> io::Result<()> {
+        let (mut rest, mut wanted) = (&self.postings.rows[..], Vec::with_capacity(self.start));
+        for &Queued { contents, len, .. } in &self.queue {
+            let rows = rest.split_off(..len as usize).expect("each posting has a row");
+            if self.encoder.payload.has_short_records(contents) {
+                rows.iter().for_each(|&row| wanted.push((row, wanted.len() as u32)));
+            }
+        }
+        self.encoder.read_ahead(wanted);
+
         let (mut start, mut bytes) = (0, &self.queued_bytes[..]);
         for Queued { head, net, contents, len, feature_bytes, term_bytes } in self.queue.drain(..) {
             let attachments;

@@ -30,6 +30,9 @@ pub struct PayloadWriter<'a> {
     marks: Vec<u64>,
     /// Each word of the records of a block.
     words: Vec<[u64; BLOCK]>,
+    /// Those of many short lists, record by record, and how many of the words have been packed.
+    prepared: Vec<u64>,
+    taken: usize,
     records: Vec<u8>,
 }
 
@@ -87,6 +90,8 @@ impl<'a> PayloadWriter<'a> {
             columns,
             marks: Vec::new(),
             words: vec![[0; BLOCK]; record_bits.div_ceil(64)],
+            prepared: Vec::new(),
+            taken: 0,
             records: Vec::new(),
         }
     }
@@ -159,23 +164,39 @@ impl<'a> PayloadWriter<'a> {
     #[inline]
     pub fn end_block(&mut self, contents: Contents, postings: usize) {
         let record_bits = if contents.has_values { self.rows.covered.record(contents.is_long).bits } else { 0 };
-        if record_bits == 0 {
-            return;
-        }
-        let (start, bytes) = (self.records.len(), (postings * record_bits).div_ceil(8));
-        self.records.resize(start + bytes + size_of::<u128>(), 0);
-        let out = &mut self.records[start..];
-        let (mut bit, mut pending) = (0, 0);
-        for place in 0..postings {
-            for (words, first) in self.words.iter_mut().zip((0..record_bits).step_by(64)) {
-                let both = u128::from(std::mem::take(&mut words[place % BLOCK])) << (bit % 8) | pending;
-                out[bit / 8..][..size_of::<u128>()].copy_from_slice(&both.to_le_bytes());
-                let end = bit + (record_bits - first).min(64);
-                pending = both >> (8 * (end / 8 - bit / 8));
-                bit = end;
+        let words = &mut self.words;
+        pack(&mut self.records, record_bits, postings, |place, word| std::mem::take(&mut words[word][place % BLOCK]));
+    }
+
+    /// Whether a list has nothing of the columns but a record for each posting. Those are [prepared](Self::prepare).
+    #[inline]
+    pub fn has_short_records(&self, contents: Contents) -> bool {
+        contents.has_values && !contents.is_long && self.rows.covered.short.bits > 0
+    }
+
+    /// Makes room for the records of so many postings of such lists.
+    pub fn prepare(&mut self, postings: usize) {
+        self.prepared.resize(postings * self.rows.covered.short.bits.div_ceil(64), 0);
+        self.taken = 0;
+    }
+
+    /// Keeps the records of a block of them, whose columns have all been added, at these places.
+    pub fn keep_block(&mut self, places: impl Iterator<Item = u32> + Clone) {
+        let width = self.rows.covered.short.bits.div_ceil(64);
+        for (word, words) in self.words[..width].iter_mut().enumerate() {
+            for (place, bits) in places.clone().zip(words) {
+                self.prepared[place as usize * width + word] = std::mem::take(bits);
             }
         }
-        self.records.truncate(start + bytes);
+    }
+
+    /// Packs the next so many of those.
+    #[inline]
+    pub fn take_prepared(&mut self, postings: usize) {
+        let record_bits = self.rows.covered.short.bits;
+        let (width, words) = (record_bits.div_ceil(64), &self.prepared[self.taken..]);
+        pack(&mut self.records, record_bits, postings, |place, word| words[place * width + word]);
+        self.taken += postings * width;
     }
 
     /// Appends the payload of a superblock.
@@ -211,6 +232,28 @@ impl<'a> PayloadWriter<'a> {
         }
         out.append(&mut self.records);
     }
+}
+
+/// Appends records of so many bits, given each word of each.
+#[inline(always)]
+fn pack(records: &mut Vec<u8>, record_bits: usize, postings: usize, mut word_of: impl FnMut(usize, usize) -> u64) {
+    if record_bits == 0 {
+        return;
+    }
+    let (start, bytes) = (records.len(), (postings * record_bits).div_ceil(8));
+    records.resize(start + bytes + size_of::<u128>(), 0);
+    let out = &mut records[start..];
+    let (mut bit, mut pending) = (0, 0);
+    for place in 0..postings {
+        for word in 0..record_bits.div_ceil(64) {
+            let both = u128::from(word_of(place, word)) << (bit % 8) | pending;
+            out[bit / 8..][..size_of::<u128>()].copy_from_slice(&both.to_le_bytes());
+            let end = bit + (record_bits - 64 * word).min(64);
+            pending = both >> (8 * (end / 8 - bit / 8));
+            bit = end;
+        }
+    }
+    records.truncate(start + bytes);
 }
 
 /// Sets a field in each of a block's records.

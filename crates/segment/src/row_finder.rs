@@ -1,13 +1,12 @@
 //! Finds the rows of the postings that are offered to a new segment, each of which is asked about dozens of times.
 
-use super::members::{Member, Members};
+use super::live_bitmap::LiveBitmap;
+use super::members::Members;
 use super::rows::Rows;
 use crate::damage::ensure_intact;
 use crate::rank::{self, RankWords, WORD_SPAN};
-use crate::{BLOCK, Mask, RowId, mask};
+use crate::{BLOCK, RowId, deletes::RowSet};
 use epochal_model::Seq;
-use smallvec::SmallVec;
-use std::ops::Range;
 
 pub struct RowFinder<'a> {
     rows: &'a Rows,
@@ -21,7 +20,27 @@ enum Ranks<'a> {
     Dense(RankWords),
     Sparse,
     /// The rows are in these, which may have dead ones. Their offsets stand for them, until a list needs their columns.
-    Members(&'a Members),
+    Members(Box<Living<'a>>),
+}
+
+/// Tells which postings' rows were alive at the checkpoint.
+///
+/// Most are alive even now, which one look at a live bitmap shows. Only for the others are the rank and the dead rows asked.
+struct Living<'a> {
+    members: &'a Members,
+    homes: Vec<Home<'a>>,
+    /// For each posting of a block, its member's place among those.
+    places: [u32; BLOCK],
+    /// The postings that are not alive now, and then those of them that have rows, each with its row.
+    others: [(u8, RowId); BLOCK],
+}
+
+/// What is asked of one member, without the pointers that lead there.
+struct Home<'a> {
+    start: Seq,
+    bitmap: Option<&'a LiveBitmap>,
+    rows: &'a Rows,
+    dead: &'a RowSet,
 }
 
 /// Those of a block of postings whose rows are in the segment.
@@ -89,16 +108,23 @@ impl<'a> RowFinder<'a> {
     }
 
     pub fn of_members(members: &'a Members) -> RowFinder<'a> {
-        RowFinder { rows: &members.header.rows, ranks: Ranks::Members(members) }
+        let homes = members.all().iter().map(|member| Home {
+            start: member.segment.rows.seqs().start,
+            bitmap: member.segment.live_docs.as_ref().map(|it| it.bitmap()),
+            rows: &member.segment.rows,
+            dead: &member.dead,
+        });
+        let living = Living { members, homes: homes.collect(), places: [0; _], others: [(0, 0); _] };
+        RowFinder { rows: &members.header.rows, ranks: Ranks::Members(living.into()) }
     }
 
     /// Looks for at most a block of postings, given by their distances from a seq.
     #[inline]
-    pub fn find(&self, base: Seq, offsets: &[u32], found: &mut Found) {
+    pub fn find(&mut self, base: Seq, offsets: &[u32], found: &mut Found) {
         assert!(offsets.len() <= BLOCK, "postings are offered a block at a time");
         let rows = self.rows;
         let shift = base.wrapping_sub(rows.seqs().start);
-        match &self.ranks {
+        match &mut self.ranks {
             Ranks::Gapless => found.fill(offsets, |old| {
                 let offset = shift.wrapping_add(old.into());
                 (offset as u32, offset as RowId, offset < rows.len().into())
@@ -113,7 +139,7 @@ impl<'a> RowFinder<'a> {
                 let offset = if rows.is_vast() { row.unwrap_or(0) } else { (shift as u32).wrapping_add(old) };
                 (offset, row.unwrap_or(0), row.is_some())
             }),
-            Ranks::Members(members) => found.keep(offsets, shift as u32, living_among(members, base, offsets)),
+            Ranks::Members(living) => found.keep(offsets, shift as u32, living.among(base, offsets)),
         }
     }
 
@@ -130,47 +156,49 @@ impl<'a> RowFinder<'a> {
     }
 }
 
-/// A bit for each of some ascending postings whose row was alive at the checkpoint.
-///
-/// Most are alive even now, which one look at a live bitmap shows. Only for the others are the rank and the dead rows asked.
-fn living_among(members: &Members, base: Seq, offsets: &[u32]) -> [u64; 2] {
-    let mut shares = SmallVec::<[(&Member, Range<usize>); 8]>::new();
-    let mut start = 0;
-    while start < offsets.len() && !members.all().is_empty() {
-        let (place, seqs) = members.around_seq(base + Seq::from(offsets[start]));
-        let end = start + offsets[start..].partition_point(|&offset| base + Seq::from(offset) < seqs.end);
-        shares.push((&members.all()[place], start..end));
-        start = end;
-    }
-    // What takes a posting's offset to the member's. One before the member comes out far beyond it.
-    let shift_to = |member: &Member| base.wrapping_sub(member.segment.rows.seqs().start) as u32;
-    let bitmaps =
-        || shares.iter().filter_map(|(it, places)| Some((it.segment.live_docs.as_ref()?, shift_to(it), places)));
-    for (live_docs, shift, places) in bitmaps() {
-        offsets[places.clone()].iter().for_each(|offset| live_docs.bitmap().prefetch(offset.wrapping_add(shift)));
-    }
-    let mut living = [0; 2];
-    for (live_docs, shift, places) in bitmaps() {
-        for at in places.clone() {
-            living[at / 64 % 2] |= u64::from(live_docs.bitmap().has(offsets[at].wrapping_add(shift))) << (at % 64);
+impl Living<'_> {
+    /// A bit for each of some ascending postings. Each loop takes one step for all, so that their cache misses overlap.
+    fn among(&mut self, base: Seq, offsets: &[u32]) -> [u64; 2] {
+        let Living { members, homes, places, others } = self;
+        if homes.is_empty() {
+            return [0; 2];
         }
+        // A posting that is before its member comes out far beyond it.
+        let offset_in = |home: &Home, offset: u32| (base.wrapping_sub(home.start) as u32).wrapping_add(offset);
+        let (mut place, mut end) = (0, 0);
+        for (&offset, own) in offsets.iter().zip(places.iter_mut()) {
+            let seq = base + Seq::from(offset);
+            if seq >= end {
+                let around = members.around_seq(seq);
+                (place, end) = (around.0, around.1.end);
+            }
+            *own = place as u32;
+            homes[place].bitmap.inspect(|bitmap| bitmap.prefetch(offset_in(&homes[place], offset)));
+        }
+        let (mut living, mut len) = ([0; 2], 0);
+        for (at, (&offset, &place)) in offsets.iter().zip(places.iter()).enumerate() {
+            let home = &homes[place as usize];
+            let is_alive = home.bitmap.is_some_and(|bitmap| bitmap.has(offset_in(home, offset)));
+            living[at / 64 % 2] |= u64::from(is_alive) << (at % 64);
+            others[len % BLOCK].0 = at as u8;
+            len += usize::from(!is_alive);
+        }
+        let home_of = |at: u8| &homes[places[usize::from(at) % BLOCK] as usize];
+        let seq_of = |at: u8| base + Seq::from(offsets[usize::from(at)]);
+        others[..len].iter().for_each(|&(at, _)| home_of(at).rows.prefetch_rank(seq_of(at)));
+        let mut with_rows = 0;
+        for next in 0..len {
+            let (at, _) = others[next];
+            let row = home_of(at).rows.find(seq_of(at));
+            others[with_rows % BLOCK] = (at, row.unwrap_or(0));
+            home_of(at).dead.prefetch(row.unwrap_or(0));
+            with_rows += usize::from(row.is_some());
+        }
+        for &(at, row) in &others[..with_rows] {
+            living[usize::from(at) / 64 % 2] |= u64::from(!home_of(at).dead.contains(row)) << (at % 64);
+        }
+        living
     }
-    let others = !(Mask::from(living[1]) << 64 | Mask::from(living[0])) & mask::first(start);
-    let others = || {
-        let mut shares = shares.iter().peekable();
-        mask::places(others).map(move |at| {
-            while shares.next_if(|(_, places)| places.end <= at).is_some() {}
-            (at, shares.peek().expect("each posting is in a share").0, base + Seq::from(offsets[at]))
-        })
-    };
-    others().for_each(|(_, member, seq)| member.segment.rows.prefetch_rank(seq));
-    let mut with_rows = SmallVec::<[(usize, &Member, RowId); 32]>::new();
-    with_rows.extend(others().filter_map(|(at, member, seq)| Some((at, member, member.segment.rows.find(seq)?))));
-    with_rows.iter().for_each(|&(_, member, row)| member.dead.prefetch(row));
-    for (at, member, row) in with_rows {
-        living[at / 64 % 2] |= u64::from(!member.dead.contains(row)) << (at % 64);
-    }
-    living
 }
 
 #[inline(always)]

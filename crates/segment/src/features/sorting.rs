@@ -4,21 +4,26 @@ use super::{Feature, PLACE_BITS};
 use smallvec::SmallVec;
 use std::hint::select_unpredictable;
 
-const FEW_FACTS: usize = 160;
+/// Up to so many facts, to compare each with all takes less time than the wrong guesses of any other way.
+const MAX_RANKED: usize = 32;
 /// Up to so many runs, merging is quicker than sorting by radix.
 const MAX_RUNS: usize = 8;
 
 /// Sorts distinct facts, among which each feature's places ascend already.
 pub fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
-    let mut ends = SmallVec::<[usize; MAX_RUNS]>::from_iter(
+    if facts.len() <= MAX_RANKED {
+        return sort_few(facts);
+    }
+    let mut ends = SmallVec::<[usize; MAX_RUNS + 1]>::from_iter(
         facts.windows(2).zip(1..).filter(|(pair, _)| pair[0] > pair[1]).map(|(_, end)| end).take(MAX_RUNS),
     );
     if ends.len() == MAX_RUNS {
-        return match facts.len() {
-            ..=FEW_FACTS => facts.sort_unstable(),
-            len if len < 1 << 11 => sort_by_radix::<256, 3>(facts, spare),
-            _ => sort_by_radix::<2048, 2>(facts, spare),
-        };
+        match facts.len() {
+            len if len <= MAX_RUNS * MAX_RANKED => facts.chunks_mut(MAX_RANKED).for_each(sort_few),
+            len if len < 1 << 11 => return sort_by_radix::<256, 3>(facts, spare),
+            _ => return sort_by_radix::<2048, 2>(facts, spare),
+        }
+        ends = (MAX_RANKED..facts.len()).step_by(MAX_RANKED).collect();
     }
     ends.insert(0, 0);
     ends.push(facts.len());
@@ -28,6 +33,33 @@ pub fn sort(facts: &mut Vec<u64>, spare: &mut Vec<u64>) {
         facts[start..end].clone_into(spare);
         merge(spare, middle - start, &mut facts[start..end]);
     }
+}
+
+fn sort_few(facts: &mut [u64]) {
+    match facts.len() {
+        ..=8 => sort_by_rank::<8>(facts),
+        9..=16 => sort_by_rank::<16>(facts),
+        _ => sort_by_rank::<MAX_RANKED>(facts),
+    }
+}
+
+/// Counts for each fact how many come before it, four at a time, unless a feature is too high for that.
+#[inline(never)]
+fn sort_by_rank<const MAX: usize>(facts: &mut [u64]) {
+    const INDEX_BITS: u32 = MAX_RANKED.ilog2();
+    let (mut copy, mut keys, mut all_bits) = ([0; MAX], [0_i32; MAX], 0);
+    for (index, ((&fact, copy), key)) in facts.iter().zip(&mut copy).zip(&mut keys).enumerate() {
+        (*copy, *key) = (fact, (Feature::of(fact).0 << INDEX_BITS | index as u32) as i32);
+        all_bits |= Feature::of(fact).0;
+    }
+    if all_bits >> (i32::BITS - 1 - INDEX_BITS) != 0 {
+        return facts.sort_unstable();
+    }
+    let mut ranks = [0_i32; MAX];
+    for &other in &keys[..facts.len()] {
+        ranks.iter_mut().zip(&keys).for_each(|(rank, &key)| *rank += i32::from(other < key));
+    }
+    copy.iter().zip(ranks).take(facts.len()).for_each(|(&fact, rank)| facts[rank as usize] = fact);
 }
 
 /// Merges the two runs of `both`. It works from either end at once, since each step waits for the one before.
@@ -84,12 +116,13 @@ fn sort_by_radix<const RADIX: usize, const DIGITS: usize>(facts: &mut Vec<u64>, 
 #[test]
 fn facts_come_out_as_from_a_plain_sort() {
     let mut rng = fastrand::Rng::with_seed(1);
-    for _ in 0..500 {
-        let (mut facts, mut place) = (Vec::new(), 0);
-        for _ in 0..rng.usize(1..14) {
+    for _ in 0..3000 {
+        let (mut facts, mut place, longest, highest) =
+            (Vec::new(), 0, rng.choice([5, 40, 1000]).unwrap(), rng.u8(26..28));
+        for _ in 0..rng.usize(1..30) {
             let start = facts.len();
-            for _ in 0..rng.usize(..1000) >> rng.u8(..10) {
-                facts.push(Feature(rng.u32(..1 << 26) >> rng.u8(..26)).at(place));
+            for _ in 0..rng.usize(..longest) >> rng.u8(..=longest.ilog2() as u8) {
+                facts.push(Feature(rng.u32(..1 << highest) >> rng.u8(..highest)).at(place));
                 place += 1;
             }
             facts[start..].sort_unstable();
