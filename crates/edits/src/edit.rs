@@ -36,7 +36,8 @@ const MAX_COST_OF_USUAL_ROWS: u64 = MAX_DOCUMENT_COST / 4;
 
 /// A smaller feed, as where groups are many, is sorted within the first level of cache, and its bytes are what it costs. A
 /// simulation shrinks this for all of its nodes alike.
-const MIN_STRIPED_MENTIONS: usize = 2048;
+const MIN_STRIPED_MENTIONS: usize = 1024;
+const MIN_STRIPED_MENTIONS_BEFORE_V11: usize = 2048;
 
 /// A dry run numbers its versions from here, above any real seq.
 pub const DRY_RUN_SEQ: Seq = 1 << 48;
@@ -116,6 +117,8 @@ impl<'o> Editor<'o> {
         budget: &mut Budget,
     ) -> Edited {
         let documents = ChangeWriter::with_capacity(items.len(), items.len());
+        let is_v11 = head.cluster_version.0 >= ClusterVersion::V11;
+        let min_striped = if is_v11 { MIN_STRIPED_MENTIONS } else { MIN_STRIPED_MENTIONS_BEFORE_V11 };
         let mut edit = Edit {
             index,
             head,
@@ -132,7 +135,7 @@ impl<'o> Editor<'o> {
             revised: Vec::new(),
             recorder: head.recorded.0.get(&index.id).map(|&recording| Recorder::new(recording, head.epoch)),
             postings: Indexers::with_capacity(index, items.len())
-                .sorting_below(host.limit(MIN_STRIPED_MENTIONS))
+                .sorting_below(host.limit(min_striped))
                 .for_version(head.cluster_version.0),
             surcharge: 0,
         };

@@ -3,9 +3,14 @@
 use crate::document::bad;
 use crate::json::Cursor;
 use epochal_model::Error;
-use memchr::memmem;
+use memchr::memmem::Finder;
+use std::sync::LazyLock;
 
 pub(crate) const DOC_COUNT: &str = "_doc_count";
+
+// To make one takes as long as to search a listing with it.
+static NAME: LazyLock<Finder> = LazyLock::new(|| Finder::new(DOC_COUNT));
+static ESCAPE: LazyLock<Finder> = LazyLock::new(|| Finder::new(br"\u00"));
 
 /// Refuses a source that has it, unless the version before had it too. That must stay editable.
 pub fn check_doc_count(source: &[u8], before: Option<&[u8]>) -> Result<(), Error> {
@@ -18,8 +23,8 @@ pub(crate) fn refusal() -> Error {
 
 fn is_in(source: &[u8]) -> bool {
     // Its characters could be written as escapes.
-    let has_escapes = || memmem::find_iter(source, br"\u00").any(|at| matches!(source.get(at + 4), Some(b'5'..=b'7')));
-    if memmem::find(source, DOC_COUNT.as_bytes()).is_none() && !has_escapes() {
+    let has_escapes = || ESCAPE.find_iter(source).any(|at| matches!(source.get(at + 4), Some(b'5'..=b'7')));
+    if NAME.find(source).is_none() && !has_escapes() {
         return false;
     }
     let mut is_found = false;

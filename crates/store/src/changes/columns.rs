@@ -85,7 +85,13 @@ impl ColumnWriter {
             counts.into_iter().for_each(|count| put_varint(out, count.into()));
         }
         put_signed(out, min);
-        if !is_constant {
+        if is_constant {
+            return;
+        }
+        if max.abs_diff(min) < 0x80 {
+            // Each varint is one byte, and so many are written at once.
+            out.extend(values.iter().map(|value| value.wrapping_sub(min) as u8));
+        } else {
             super::varints::put_all(out, values.iter().map(|value| value.abs_diff(min)));
         }
     }

@@ -423,6 +423,26 @@ fn read_seqs(reader: &mut Reader<'_>) -> Option<Vec<Seq>> {
     Some(seqs)
 }
 
+/// The row of each value, from how many each row has.
+fn read_owners(reader: &mut Reader<'_>, rows: u32) -> Option<Vec<RowId>> {
+    // Mostly each has one or none, which cannot be predicted. So it is written, and then kept or not.
+    if let Some(counts) = reader.0.get(..rows as usize).filter(|it| it.iter().fold(0, |all, count| all | count) <= 1) {
+        let (mut owners, mut len) = (vec![0; counts.len()], 0);
+        for (row, &count) in (0..).zip(reader.bytes(counts.len())?) {
+            owners[len] = row;
+            len += usize::from(count);
+        }
+        owners.truncate(len);
+        return Some(owners);
+    }
+    let mut owners = Vec::new();
+    for row in 0..rows {
+        let total = owners.len() + reader.count()?;
+        (total <= reader.0.len()).then(|| owners.resize(total, row))?;
+    }
+    Some(owners)
+}
+
 fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a>> {
     let header = reader.varint()?;
     let id = ColumnId(u16::try_from(header >> 4).ok()?);
@@ -440,18 +460,14 @@ fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a
         let listed = read_seqs(reader).filter(|listed| listed.last().is_none_or(|&last| last < rows.into()))?;
         owners = Some(listed.into_iter().map(|row| row as RowId).collect());
     } else if flags == 0 {
-        let owners = owners.insert(Vec::new());
-        for row in 0..rows {
-            let total = owners.len() + reader.count()?;
-            (total <= reader.0.len()).then(|| owners.resize(total, row))?;
-        }
+        owners = Some(read_owners(reader, rows)?);
     }
-    let mut values = vec![reader.signed()?; owners.as_ref().map_or(rows as usize, Vec::len)];
+    let (min, mut distances) = (reader.signed()?, vec![0; owners.as_ref().map_or(rows as usize, Vec::len)]);
     if flags != ONE_FOR_EACH_ROW | CONSTANT {
-        for value in &mut values {
-            *value = value.checked_add_unsigned(reader.varint()?)?;
-        }
+        varints::read_all(reader, &mut distances)?;
+        min.checked_add_unsigned(distances.iter().copied().fold(0, u64::max))?;
     }
+    let values = Vec::from_iter(distances.into_iter().map(|distance| min.wrapping_add_unsigned(distance)));
     let is_sound = !has_keywords || values.iter().all(|value| (0..keywords.len() as i64).contains(value));
     is_sound.then_some(ColumnChange { key, keywords, values, rows: owners })
 }

@@ -132,6 +132,19 @@ impl Memtable {
         self.read().bytes() + self.terms.bytes()
     }
 
+    /// A huge one is copied after the lock is released. For another, to count the reference would take longer than to copy it.
+    pub fn append_blob(&self, row: RowId, out: &mut Vec<u8>) {
+        const MAX_BYTES_UNDER_THE_LOCK: usize = 4 << 10;
+        let contents = self.read();
+        let Some(blob) = contents.blobs.get(row as usize) else { return };
+        if blob.bytes.len() <= MAX_BYTES_UNDER_THE_LOCK {
+            return blob.append_to(out);
+        }
+        let blob = blob.clone();
+        drop(contents);
+        blob.append_to(out);
+    }
+
     pub fn has_wide_row(&self) -> bool {
         self.read().wide_row.is_some()
     }
@@ -251,10 +264,6 @@ impl Contents {
 
     pub fn attachments(&self, field: FieldId) -> Option<&Attachments> {
         self.attachments.iter().find(|it| it.field == field)
-    }
-
-    pub fn blob(&self, row: RowId) -> Blob {
-        self.blobs.get(row as usize).cloned().unwrap_or_default()
     }
 
     /// Starts loading a row's columns, and the front of its blob.

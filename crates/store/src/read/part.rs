@@ -214,11 +214,7 @@ impl<'a> Part<'a> {
                 let Member { segment, first_row, .. } = &members.all()[place];
                 segment.rows.blob(row - first_row, out);
             }
-            Kind::Memtable(memtable, _) => {
-                // A blob can be huge, so it is copied after the lock is released.
-                let blob = memtable.read().blob(row);
-                blob.append_to(out);
-            }
+            Kind::Memtable(memtable, _) => memtable.append_blob(row, out),
         }
     }
 
