@@ -165,7 +165,11 @@ impl Zone {
         let rest = all - partitions - groups;
         let bytes = meter.feed_bytes.into_inner() as f64 / count;
         println!("{name}: {all:.1} us = partitions {partitions:.1} + groups {groups:.1} + background {rest:.1}");
+        // The last epoch only has the stores flushed.
+        let groups = self.groups.len() as f64;
+        let empty = 100.0 * (meter.empty_records.into_inner() as f64 - groups) / (groups * f64::from(epochs));
         println!("{name}: {bytes:.0} bytes of feeds, and {epoch_time:.1?} for an epoch");
+        println!("{name}: {empty:.1}% of the groups' records are empty");
         Ok(())
     }
 
@@ -196,17 +200,19 @@ impl Zone {
         self.groups.par_iter().enumerate().try_for_each(|(group, store)| {
             let own = feeds.iter().flatten().filter(|(id, _)| usize::from(id.0) == group);
             let changes: Vec<_> = own.map(|(_, feed)| (index.id, feed.clone())).collect();
+            meter.empty_records.fetch_add(changes.is_empty().into(), Relaxed);
             timed(&meter.groups, || Ok(store.apply(head, &changes)?))
         })
     }
 }
 
-/// Nanoseconds and bytes.
+/// Nanoseconds, bytes and a count.
 #[derive(Default)]
 struct Meter {
     partitions: AtomicU64,
     groups: AtomicU64,
     feed_bytes: AtomicU64,
+    empty_records: AtomicU64,
 }
 
 fn timed<T>(sum: &AtomicU64, work: impl FnOnce() -> Result<T>) -> Result<T> {
