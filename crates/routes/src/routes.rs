@@ -9,6 +9,7 @@ mod steps;
 
 use crate::messages::{Fetch, Refusal, RunStep};
 use crate::tuning::hedging::{ASSURED_FOR, HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{NodeId, ReplicaSet};
@@ -112,6 +113,11 @@ impl Routes {
     /// The zone that is asked first.
     pub fn zone(&self) -> &str {
         &self.zone
+    }
+
+    /// Every node supports this one.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.coordinator.roster().cluster_version
     }
 
     /// Whether this node has a replica of a set.

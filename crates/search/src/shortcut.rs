@@ -117,6 +117,8 @@ shortcuts! {
     Fetched,
     /// Likewise, by an estimate and before any probe. It must have come whole, and not be scored.
     FetchedAtOnce,
+    /// A window is joined with a list of its own group, in place of probing that. The list must not be scored.
+    JoinedHere,
     /// A copy of a filter's list stands for probes. It speaks only for the seqs and the epochs that it covers.
     CopiedList,
     /// What the same copy has said of a posting before is read from a plane. It too speaks only for what the copy covers.

@@ -112,7 +112,9 @@ pub mod rounds {
     /// matches, which gives the next a threshold to start from.
     pub const FIRST_MATCHES: u64 = 256;
     /// So many postings of another list are fetched in the time that one candidate is probed for.
-    pub const FETCHED_PER_CANDIDATE: f64 = 2.0;
+    pub const FETCHED_PER_CANDIDATE: f64 = 4.0;
+    /// A list of the pass's own group is probed, and not joined, for up to this part of a short list's postings.
+    pub const SHORT_LIST_PER_JOIN: usize = 16;
     /// A nominee takes as long as so many candidates that are only counted.
     pub const CANDIDATES_PER_NOMINEE: f64 = 8.0;
 }

@@ -14,6 +14,7 @@
 
 use super::block::{Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
+use super::excerpt::ExcerptWriter;
 use super::extremes::{self, EndLayout, Extremes};
 use super::features::Features;
 use super::file::Format;
@@ -35,6 +36,7 @@ const SKIPS_AHEAD: usize = 24;
 const OFFSETS_AHEAD: usize = 8;
 /// The last offsets of so many blocks are mostly in one line.
 const NEAR_BLOCKS: usize = 8;
+const COPIED_BYTES_AHEAD: usize = 2 << 10;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
@@ -153,6 +155,21 @@ impl<'a> List<'a> {
             let packed = Block::new(self.file.read_with(range, &mut buffer), self.block_len(block));
             packed.decode(block.checked_sub(1).map(|before| self.word_near(&mut lasts, before)), &mut decoded);
             each(block, &mut decoded, &packed);
+        }
+    }
+
+    /// Copies some whole blocks after the first, of a list whose postings are offsets.
+    pub fn excerpt(&self, blocks: Range<usize>, out: &mut ExcerptWriter) {
+        let (base, mut start) = (self.rows.seqs().start, self.word(blocks.start - 1) + 1);
+        let (mut lasts, mut starts, mut buffer) = (self.file.window(), self.file.window(), Buffer::EMPTY);
+        out.reserve(blocks.len(), self.block_range(blocks.end - 1).end - self.block_range(blocks.start).start);
+        for block in blocks {
+            let range = self.range_by(block, starts.number(self.start + 4 * (self.blocks() + block), 8));
+            self.file.prefetch_range(range.start + COPIED_BYTES_AHEAD..range.end + COPIED_BYTES_AHEAD);
+            let last = self.word_near(&mut lasts, block);
+            let packed = Block::new(self.file.read_with(range, &mut buffer), BLOCK);
+            out.add_block(base + Seq::from(start), last - start, &packed);
+            start = last.wrapping_add(1);
         }
     }
 

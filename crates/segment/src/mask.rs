@@ -158,7 +158,18 @@ impl Masks {
     #[inline]
     pub fn finder(&self) -> impl FnMut(usize) -> Mask {
         let mut rest = &self.0[..];
+        #[inline(always)]
         move |block| {
+            // Masks that meet mostly have the same blocks, or one has far fewer.
+            match *rest {
+                [] => return 0,
+                [(first, mask), ref later @ ..] if first as usize == block => {
+                    rest = later;
+                    return mask;
+                }
+                [(first, _), ..] if first as usize > block => return 0,
+                _ => {}
+            }
             let passed = gallop(0, rest.len(), |place| (rest[place].0 as usize) < block);
             let found = rest.get(passed).filter(|entry| entry.0 as usize == block).map(|entry| entry.1);
             rest = &rest[passed + usize::from(found.is_some())..];
@@ -216,9 +227,7 @@ impl Masks {
     pub fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
         let mut passing = Masks::like(self);
         for (block, mask) in self.blocks() {
-            let [low, high] = [mask as u64, (mask >> 64) as u64]
-                .map(|word| ones(word).fold(0, |kept, bit| kept | u64::from(passes.next() == Some(true)) << bit));
-            passing.push(block, Mask::from(high) << 64 | Mask::from(low));
+            passing.push(block, keep(mask, |_| passes.next() == Some(true)));
         }
         passing
     }
@@ -320,6 +329,16 @@ pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
             make(place)
         }));
     }
+}
+
+/// Those of some places that pass. It does not branch on whether they do.
+#[inline(always)]
+pub fn keep(mask: Mask, mut passes: impl FnMut(usize) -> bool) -> Mask {
+    let mut halves = [mask as u64, (mask >> 64) as u64];
+    for (half, start) in halves.iter_mut().zip([0, 64]) {
+        *half = ones(*half).fold(0, |kept, bit| kept | u64::from(passes(start + bit as usize)) << bit);
+    }
+    Mask::from(halves[1]) << 64 | Mask::from(halves[0])
 }
 
 /// The places of a block whose items pass. It is written so that the compiler uses SIMD.

@@ -15,6 +15,7 @@ use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
     Schema, ScriptedValues, Seq, Slot, SortBy, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
 };
+use epochal_store::Excerpt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::{Bound, Range};
@@ -149,6 +150,12 @@ pub enum Request {
     Newest(Box<NewestWanted>),
     /// Likewise. For each range, which of some versions have a word in it. It may take [`Expansion::looks`] in all parts together.
     Sift(Vec<(Expansion, PackedSeqs)>),
+    /// As [`List`](Request::List), in a form that is quicker to make and to join. From cluster version 11.
+    Excerpt {
+        term: Term,
+        seqs: Range<Seq>,
+        max: u32,
+    },
 }
 
 /// Asks for the page of a search that is just one range of words.
@@ -262,7 +269,7 @@ impl Request {
             Request::Sweep(sweep) => Box::new(
                 sweep.drivers.iter().map(|it| &it.term).chain(sweep.pass.lists.iter().flat_map(|it| &it.terms)),
             ),
-            Request::List { term, .. } => Box::new([term].into_iter()),
+            Request::List { term, .. } | Request::Excerpt { term, .. } => Box::new([term].into_iter()),
         }
     }
 }
@@ -316,6 +323,11 @@ pub enum Reply {
     Newest(Option<Vec<Version>>),
     /// For each range, those that have it. `None` if the looks ran out.
     Sifted(Vec<Option<PackedSeqs>>),
+    Excerpted {
+        postings: Excerpt,
+        /// The group has no others below this.
+        end: Seq,
+    },
 }
 
 impl Reply {
@@ -332,6 +344,7 @@ impl Reply {
             }
             Reply::Spelt(spelt) => spelt.bytes(),
             Reply::Listed { postings, .. } => postings.unpacked_bytes(),
+            Reply::Excerpted { postings, .. } => postings.bytes(),
             Reply::Newest(versions) => versions.as_deref().map_or(0, size_of_val),
             Reply::Sifted(all) => all.iter().flatten().map(PackedSeqs::unpacked_bytes).fold(0, usize::saturating_add),
             Reply::Gathered(all) => {

@@ -8,6 +8,7 @@
 
 use crate::group::scheduler::{self, Admitted, Class, Scheduler, Slot};
 use crate::replica::{Replica, refusal_for};
+use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
 use epochal_platform::paging::is_memory_far_short;
@@ -303,6 +304,10 @@ impl Peers for Running<'_> {
 
     fn index(&self) -> IndexId {
         self.request.index
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.routes.cluster_version()
     }
 
     fn filters(&self) -> &FilterCache {

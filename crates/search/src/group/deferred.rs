@@ -14,6 +14,7 @@ use super::verify::{Answers, Question};
 use super::window::{DriverList, Presence};
 use crate::phrase::PhraseList;
 use crate::shortcut::Shortcut;
+use crate::tuning::rounds::{FETCHED_PER_CANDIDATE, SHORT_LIST_PER_JOIN};
 use epochal_model::{Error, Seq};
 use epochal_store::Masks;
 
@@ -43,10 +44,11 @@ pub struct Routes {
 }
 
 impl Asked {
-    fn new(presence: &mut Presence, test: usize, list: &DriverList, open: &Masks) -> Asked {
+    /// Those of some open postings that a test's list could tell more of.
+    fn postings(presence: &mut Presence, test: usize, list: &DriverList, open: &Masks) -> Masks {
         let own = &presence.tests[test];
         let is_told = || own.is_word() && list.word(own).is_none_or(|word| list.sieve.untold(word, open).is_empty());
-        let postings = match own.is_scored && !own.is_in_phrase {
+        match own.is_scored && !own.is_in_phrase {
             false if !presence.is_known_present(test) => presence.of(test, list, open.clone()).open,
             true if !presence.is_probed(test) && !is_told() => match presence.of(test, list, open.clone()) {
                 verdict if own.is_word() && verdict.has_certain() => {
@@ -57,8 +59,7 @@ impl Asked {
                 verdict => verdict.possible,
             },
             _ => Masks::NONE,
-        };
-        Asked::about(list, postings)
+        }
     }
 
     fn about(list: &DriverList, postings: Masks) -> Asked {
@@ -115,7 +116,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let tests = if open.is_empty() { 0..0 } else { 0..self.presence.tests.len() };
         let asked = Vec::from_iter(tests.map(|test| match self.pass.lists[self.presence.tests[test].place].phrase.0 {
             Some(_) => Asked::default(),
-            None => Asked::new(&mut self.presence, test, &source.list, open),
+            None => Asked::about(&source.list, Asked::postings(&mut self.presence, test, &source.list, open)),
         }));
         let probes: usize = asked.iter().map(|asked| asked.seqs.len()).sum();
         if probes == 0 && (open.is_empty() || self.required_phrases().next().is_none()) {
@@ -135,12 +136,25 @@ impl<'a, P: Peers> Execution<'a, P> {
             let open = &prefiltered.matching.open;
             let local = self.local_lists.iter().find(|(place, _)| *place == test.place);
             let Some((_, reader)) = local.filter(|_| !open.is_empty()) else { continue };
-            let Asked { postings, seqs } = Asked::new(&mut self.presence, number, &source.list, open);
-            if !seqs.is_empty() {
-                self.presence.learn(number, postings, &reader.probe(&seqs));
-                self.add_work(test.place, seqs.len() as u64);
-                source.prefilter.again(&source.list, &mut self.presence, prefiltered);
+            let (postings, sieve) =
+                (Asked::postings(&mut self.presence, number, &source.list, open), source.list.sieve);
+            let len = postings.len();
+            if len == 0 {
+                continue;
             }
+            let is_worth_a_look = !test.is_scored && len > self.pass.limits.short_list as usize / SHORT_LIST_PER_JOIN;
+            let most = (FETCHED_PER_CANDIDATE * len as f64) as usize;
+            if let Some(other) = is_worth_a_look.then(|| reader.excerpts(&sieve.seqs(&postings), most)).flatten() {
+                Shortcut::JoinedHere.note();
+                let present = sieve.join(&[other], postings.clone());
+                self.presence.learn_presence(number, postings, present);
+                self.add_work(test.place, len as u64 / FETCHED_PER_CANDIDATE as u64);
+            } else {
+                let Asked { postings, seqs } = Asked::about(&source.list, postings);
+                self.presence.learn(number, postings, &reader.probe(&seqs));
+                self.add_work(test.place, len as u64);
+            }
+            source.prefilter.again(&source.list, &mut self.presence, prefiltered);
         }
     }
 

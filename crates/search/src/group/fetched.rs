@@ -17,13 +17,14 @@ use super::window::Fetched;
 use crate::shortcut::Shortcut;
 use crate::step::{List, Reply, Request, Step, unexpected};
 use crate::tuning::rounds::{CANDIDATES_PER_NOMINEE, FETCHED_PER_CANDIDATE, FIRST_MATCH_RATE};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Error, GroupId, Seq, Term};
-use epochal_store::BLOCK;
+use epochal_store::{BLOCK, Excerpt, ExcerptWriter, Excerpts, Snapshot};
 use futures::future::try_join_all;
 use std::ops::Range;
 
 /// A pass holds so many fetched postings in the memory of one of a round's candidates.
-const POSTINGS_PER_HELD_CANDIDATE: f64 = 4.0;
+const POSTINGS_PER_HELD_CANDIDATE: f64 = 16.0;
 
 /// A list of which only stretches are being fetched.
 #[derive(Clone, Copy)]
@@ -41,7 +42,8 @@ impl<P: Peers> Execution<'_, P> {
         // Only before the first round is a sample still waiting.
         let is_early = self.uncounted > 0;
         before.inspect(|before| self.presence.set_fetched(before.test, None));
-        let held: usize = (0..tests.len()).filter_map(|test| Some(self.presence.fetched(test)?.postings.len())).sum();
+        let held = (0..tests.len()).filter_map(|test| self.presence.fetched(test)).flat_map(|it| &it.postings);
+        let held: usize = held.map(Excerpts::postings).sum();
         let mut room = POSTINGS_PER_HELD_CANDIDATE * f64::from(limits.round_candidates) - held as f64;
 
         let [all, left] = [Cursor::new(self.reader), cursor].map(|cursor| self.postings_left(cursor) as f64);
@@ -104,18 +106,17 @@ impl<P: Peers> Execution<'_, P> {
         let fetched = try_join_all(Vec::from_iter(wanted.iter().map(fetch))).await?;
         for ((test, seqs, _), shares) in wanted.iter().zip(fetched) {
             let Some(shares) = shares else { continue };
-            let mut postings = Vec::with_capacity(shares.iter().flatten().map(|(_, share)| share.len()).sum());
-            for (group, share) in shares.into_iter().flatten() {
-                self.results.cost.steps += u32::from(group != self.group);
-                self.results.cost.work.push((
-                    list_of(*test).id,
-                    group,
-                    (share.len() as f64 / FETCHED_PER_CANDIDATE) as u64,
-                ));
-                postings.extend(share);
+            let mut postings = Vec::new();
+            for shares in Vec::from_iter(shares.into_iter().flatten()).chunk_by(|a, b| a.0 == b.0) {
+                let (group, mut all) = (shares[0].0, Excerpts::default());
+                for (_, share) in shares {
+                    all.push(share.clone()).ok_or_else(|| unexpected(group))?;
+                }
+                self.results.cost.steps += u32::from(group != self.group) * shares.len() as u32;
+                let work = (all.postings() as f64 / FETCHED_PER_CANDIDATE) as u64;
+                self.results.cost.work.push((list_of(*test).id, group, work));
+                postings.push(all);
             }
-            // The stable sort merges the pieces of a split list.
-            postings.sort();
             self.presence.set_fetched(*test, Some(Fetched { seqs: seqs.clone(), postings }));
             self.deferred.iter_mut().for_each(|window| window.take_fetched(*test, &self.presence));
         }
@@ -144,7 +145,7 @@ impl<P: Peers> Execution<'_, P> {
 }
 
 /// What one step has brought.
-type Share = (GroupId, Vec<Seq>);
+type Brought = (GroupId, Excerpt);
 
 impl<P: Peers> Site<'_, P> {
     /// Fetches some seqs of a list of so many postings, in ranges side by side. If that is only a guess, and they take more than
@@ -155,7 +156,7 @@ impl<P: Peers> Site<'_, P> {
         seqs: Range<Seq>,
         postings: u64,
         is_guess: bool,
-    ) -> Result<Option<Vec<Vec<Share>>>, Error> {
+    ) -> Result<Option<Vec<Vec<Brought>>>, Error> {
         let groups = list.place.groups();
         let usual = self.pass.limits.chunk_postings.max(1);
         let ranges = postings.div_ceil(u64::from(usual) * groups.len().max(1) as u64).clamp(1, 16);
@@ -165,7 +166,7 @@ impl<P: Peers> Site<'_, P> {
             let mut shares = Vec::new();
             while !seqs.is_empty() {
                 // Postings are not spread quite evenly, and the dead come too.
-                let (postings, end) = self.postings_in(group, &list.terms[0], &seqs, usual.saturating_mul(2)).await?;
+                let (postings, end) = self.excerpt(group, &list.terms[0], &seqs, usual.saturating_mul(2)).await?;
                 seqs.start = Some(end).filter(|&end| end > seqs.start).ok_or_else(|| unexpected(group))?;
                 shares.push((group, postings));
                 if is_guess && !seqs.is_empty() {
@@ -182,6 +183,19 @@ impl<P: Peers> Site<'_, P> {
     }
 
     /// A group's first postings of a term in a range, up to about so many, and the seq below which it has no others.
+    async fn excerpt(&self, group: GroupId, term: &Term, seqs: &Range<Seq>, max: u32) -> Result<(Excerpt, Seq), Error> {
+        let reply = if group == self.group {
+            excerpt(self.snapshot, term, seqs, max as usize)
+        } else if self.peers.cluster_version() >= ClusterVersion::V11 {
+            self.peers.ask(group, Step(Request::Excerpt { term: term.clone(), seqs: seqs.clone(), max })).await?.0
+        } else {
+            return self.postings_in(group, term, seqs, max).await.map(|(postings, end)| (Excerpt::of(&postings), end));
+        };
+        let Reply::Excerpted { postings, end } = reply else { return Err(unexpected(group)) };
+        Ok((postings, end))
+    }
+
+    /// The same as plain seqs.
     pub async fn postings_in(
         &self,
         group: GroupId,
@@ -197,4 +211,18 @@ impl<P: Peers> Site<'_, P> {
         let Reply::Listed { postings, end } = reply else { return Err(unexpected(group)) };
         Ok((postings.unpack()?, end))
     }
+}
+
+/// One group's first postings of a term in a range, dead or alive: all of them, or else so many.
+pub fn excerpt(snapshot: &Snapshot, term: &Term, seqs: &Range<Seq>, max: usize) -> Reply {
+    let (mut out, mut end) = (ExcerptWriter::default(), seqs.end);
+    for list in snapshot.postings(term.as_bytes()).filter_map(|(_, postings)| postings) {
+        let (places, room) = (list.places_in(seqs), max.max(1) - out.postings);
+        list.excerpt(places.start..places.end.min(places.start.saturating_add(room)), &mut out);
+        if places.len() > room {
+            end = out.end;
+            break;
+        }
+    }
+    Reply::Excerpted { postings: out.finish(), end }
 }

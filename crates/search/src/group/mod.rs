@@ -38,6 +38,7 @@ pub use filter_cache::FilterCache;
 
 use crate::packing::PackedSeqs;
 use crate::step::{Answer, Reply, Request, Step};
+use epochal_compat::ClusterVersion;
 use epochal_model::{Account, Error, GroupId, IndexId};
 use epochal_store::Snapshot;
 
@@ -51,6 +52,11 @@ pub trait Peers: Sync {
 
     /// The index that the step is of.
     fn index(&self) -> IndexId;
+
+    /// Every node can answer the steps of this version.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
+    }
 
     /// The node's copies of other groups' lists.
     fn filters(&self) -> &FilterCache;
@@ -74,6 +80,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Expand(expansion) => dictionary::expand(snapshot, expansion),
         Request::Probe(probes) => probe::answer(snapshot, group, probes)?,
         Request::List { term, seqs, max } => filter_cache::postings_in(snapshot, term, seqs, *max as usize),
+        Request::Excerpt { term, seqs, max } => fetched::excerpt(snapshot, term, seqs, *max as usize),
         Request::HasPositions(field) => positions::survey(snapshot, *field),
         Request::Positions(wanted) => positions::answer(snapshot, wanted)?,
         Request::Survey(pattern) => patterns::survey(snapshot, pattern),

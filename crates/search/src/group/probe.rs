@@ -6,7 +6,7 @@ use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
 use epochal_model::{Error, GroupId, Seq, Term};
-use epochal_store::{BLOCK, Part, Postings, Snapshot, count_values};
+use epochal_store::{BLOCK, ExcerptWriter, Excerpts, Part, Postings, Snapshot, count_values};
 use std::ops::Range;
 
 /// If a part has so many lists of one block, they are united. Each would otherwise be opened, or take a walk through all seqs.
@@ -55,6 +55,16 @@ impl<'a> ListReader<'a> {
     pub fn seqs(&self) -> Range<Seq> {
         let parts = self.postings.iter().map(|(part, ..)| part.seqs());
         parts.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
+    }
+
+    /// Its postings in a range, unless they are more than so many or some version may be among them twice.
+    pub fn excerpts(&self, seqs: &Range<Seq>, most: usize) -> Option<Excerpts> {
+        (!self.shares_parts()).then_some(())?;
+        let shares = Vec::from_iter(self.postings.iter().rev().map(|(_, list, _)| (list, list.places_in(seqs))));
+        (shares.iter().map(|(_, places)| places.len()).sum::<usize>() <= most).then_some(())?;
+        let (mut writer, mut all) = (ExcerptWriter::default(), Excerpts::default());
+        shares.into_iter().for_each(|(list, places)| list.excerpt(places, &mut writer));
+        all.push(writer.finish()).map(|_| all)
     }
 
     /// The frequency of each of some ascending seqs, dead or alive. It is at most 1 unless the list is scored.

@@ -375,6 +375,10 @@ impl Peers for Wire<'_> {
         self.cluster.index.id
     }
 
+    fn cluster_version(&self) -> ClusterVersion {
+        self.version
+    }
+
     fn filters(&self) -> &FilterCache {
         &self.cluster.filters
     }
