@@ -27,8 +27,9 @@ pub fn keep_spares(dir: &Dir, dead_file: Option<DeadFile>, former: Option<Option
 
 /// A full disk does without. An outdated spare must not stay, since the numbers of its segments may be given to others.
 fn copy(dir: &Dir, name: &str, spare: &str) -> io::Result<()> {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     match dir.copy_saved(name, spare) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
             dir.remove_draft(spare)?;
             remove(dir, spare)
         }

@@ -155,10 +155,13 @@ fn a_salvage_of_a_partition_does_without_its_manifest_and_its_file() {
             check_salvages(&machine, jobs.store());
         }
 
-        // A peer's copy has no spares until it is opened, like a store of an earlier release.
+        // A peer's copy has no spares until it is opened with room for them, like a store of an earlier release.
         let copy = world.machine("copy");
         let host = copy.boot();
         import(&jobs.store().export(), &host.dir());
+        copy.set_disk_room(Some(0));
+        check(&open(&host).await);
+        copy.set_disk_room(None);
         check_salvages(&copy, &open(&host).await);
     });
 }
