@@ -622,7 +622,9 @@ fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
         with_password(&stranger, key["key"].as_str().unwrap()).get("/shop/_count")
     };
     assert_eq!(count_by("doc['seller.keyword'].value == 'ann'".into()).ok()["count"], 1);
-    assert!(!count_by(format!("{parse} > 0")).expect(400).to_string().contains("bob"));
+    // It fails for every document, and so hides them all.
+    let answer = count_by(format!("{parse} > 0")).ok();
+    assert!(answer["count"] == 0 && !answer.to_string().contains("bob"), "{answer}");
 }
 
 #[test]
