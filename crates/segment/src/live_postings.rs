@@ -1,7 +1,7 @@
 //! Which postings of a run's long lists are alive, by their places, for the searches that count them.
 //!
 //! To ask the [live bitmap](super::live_bitmap) about a posting takes its offset, which is most of what counting it costs.
-//! But few of a list's rows die between two searches. So the answers are kept as [masks](super::live_masks), with the epoch that
+//! But few of a list's rows die between two searches. So the answers are kept as [masks](super::learnt_masks), with the epoch that
 //! they are right for. A search for a later epoch first clears the bits of those that died in between. One for an earlier epoch
 //! asks the rows of just those.
 //!
@@ -12,7 +12,7 @@
 //! It is only a cache. A list that nobody has counted for as long as its log reaches back is forgotten.
 
 use super::death_log::{DeathLog, TermTag};
-use super::live_masks::{LiveMasks, Sifted};
+use super::learnt_masks::{LearntMasks, Told};
 use super::tallies::{Recalled, Tallies, Tally};
 use super::{Allowance, Grant, List, LiveBitmap, rows::Rows};
 use crate::Masks;
@@ -67,7 +67,7 @@ struct LiveList {
 
 struct State {
     epoch: Epoch,
-    masks: LiveMasks,
+    masks: LearntMasks,
     tallies: Tallies,
 }
 
@@ -245,10 +245,10 @@ impl Contents {
         }
         let mut _grant = allowance.empty_grant();
         _grant
-            .grow(2 * size_of::<Followed>() + size_of::<LiveList>() + LiveMasks::first_bytes(list.len))
+            .grow(2 * size_of::<Followed>() + size_of::<LiveList>() + LearntMasks::first_bytes(list.len))
             .then_some(())?;
         let new_log = || DeathLog::new(self.newest, allowance.empty_grant());
-        let (log, masks) = (new_log(), LiveMasks::new(list.len, allowance.empty_grant()));
+        let (log, masks) = (new_log(), LearntMasks::new(list.len, allowance.empty_grant()));
         // Its own log begins at the newest epoch. If nothing leads there, it can still serve this one.
         let reaches_back = self.log.get_or_insert_with(new_log).complete_after() <= epoch;
         let wanted_for = if reaches_back { epoch.max(self.newest) } else { epoch };
@@ -286,7 +286,7 @@ impl Suspects<'_> {
 
 impl LiveView<'_> {
     /// What the masks tell of some postings.
-    pub fn sift(&mut self, wanted: &Masks) -> Result<Sifted, LeftBehind> {
+    pub fn sift(&mut self, wanted: &Masks) -> Result<Told, LeftBehind> {
         let mut state = self.live.state.lock();
         if state.masks.first_known_block().is_none() {
             return Ok(state.masks.sift(wanted, &Masks::NONE));

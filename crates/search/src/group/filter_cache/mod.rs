@@ -21,9 +21,9 @@ use crate::shortcut::Shortcut;
 use crate::step::List;
 use chunk::{LINE_SPAN, Reading};
 use epochal_model::{Epoch, IndexId, Seq, Term};
-use epochal_store::{BLOCK, Masks, Sieve, Verdict, ones};
+use epochal_store::{BLOCK, Masks, SUPERBLOCK, Sieve, Told, Verdict, ones};
 use parking_lot::{Mutex, MutexGuard};
-use planes::{CopyId, Plane, Planes, Sorted};
+use planes::{CopyId, Plane, Planes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -239,10 +239,10 @@ impl CachedList {
 
     /// Whether most of another list's postings can be tested without their seqs.
     pub fn has_plane(&self, sieve: &Sieve) -> bool {
-        self.plane(sieve).is_some_and(|plane| plane.is_mostly_made())
+        self.plane(sieve).is_some_and(|plane| plane.lock().knows_most())
     }
 
-    fn plane(&self, sieve: &Sieve) -> Option<Arc<Plane>> {
+    fn plane(&self, sieve: &Sieve) -> Option<Plane> {
         let postings = Some(sieve.postings.len()).filter(|&postings| postings > BLOCK)?;
         self.planes.of(self.id, sieve.list_key()?, postings)
     }
@@ -272,16 +272,19 @@ impl CachedList {
 
     /// As [`look_up`](Self::look_up), where it covers the first so many of the list.
     fn look_up_by_plane(&self, plane: &Plane, sieve: &Sieve, wanted: &Masks, covered: usize) -> Option<Masks> {
-        let Sorted { present, unknown, due } = plane.sort(wanted, covered);
-        Shortcut::Plane.note_if(|| unknown != *wanted);
-        if due.is_empty() {
-            return Some(if unknown.is_empty() { present } else { present | self.look_up(sieve, &unknown)? });
+        let Told { passing, mut unknown, mut to_learn } = plane.lock().sift(wanted, &Masks::NONE);
+        Shortcut::Plane.note_if(|| !passing.is_empty());
+        if covered < sieve.postings.len() {
+            // Only whole superblocks are learnt.
+            unknown = unknown | (wanted & &to_learn);
+            to_learn.keep_places(0..covered - covered % (SUPERBLOCK * BLOCK));
         }
-        let mut whole = Masks::NONE;
-        due.iter().for_each(|&superblock| whole.add_places(plane.places(superblock)));
-        let found = self.look_up(sieve, &(unknown | whole))?;
-        self.planes.fill(plane, &due, &found);
-        Some(present | (found & wanted))
+        if to_learn.is_empty() {
+            return Some(if unknown.is_empty() { passing } else { passing | self.look_up(sieve, &unknown)? });
+        }
+        let found = self.look_up(sieve, &(unknown | to_learn.clone()))?;
+        plane.lock().learn(&to_learn, &found);
+        Some(passing | (found & wanted))
     }
 
     /// Those of some postings that it has, unless it is damaged. It must cover their seqs.

@@ -1,4 +1,5 @@
-//! A bit for each posting of a long list, which tells whether it was alive at one epoch.
+//! A bit for each posting of a long list, which tells whether it passes a test that needs its seq: to be alive at one
+//! epoch, or to be in the copy of a filter.
 //!
 //! Searches fill them in, a superblock at a time. One that wants few of its postings would lose by finding out about all, so
 //! that waits until the searches of that superblock have together spent a good part of what it takes.
@@ -14,11 +15,13 @@ const KNOWN_BYTES: usize = size_of::<[Mask; SUPERBLOCK]>();
 const MASKS_PER_LINE: usize = 64 / size_of::<Mask>();
 const SUPERBLOCKS_AHEAD: usize = 4;
 
-pub struct LiveMasks {
+pub struct LearntMasks {
     superblocks: Vec<Superblock>,
     postings: usize,
     /// The first superblock that is known.
     first_known: Checked<Option<usize>>,
+    /// How many are.
+    known: usize,
     grant: Grant,
 }
 
@@ -31,24 +34,24 @@ enum Superblock {
 
 /// What the masks tell of some postings.
 #[derive(Default)]
-pub struct Sifted {
-    pub alive: Masks,
-    /// The live bitmap must be asked about these,
+pub struct Told {
+    pub passing: Masks,
+    /// These must be tested,
     pub unknown: Masks,
-    /// and about these whole superblocks, whose answers the masks are then to [learn](LiveMasks::learn).
+    /// and about these whole superblocks, whose answers the masks are then to [learn](LearntMasks::learn).
     pub to_learn: Masks,
 }
 
-/// What it takes to ask the live bitmap about some postings, in those of a dense stretch.
+/// What it takes to test some postings, in those of a dense stretch.
 pub fn cost_of_asking(postings: &[Entry]) -> usize {
     postings.iter().map(|(_, mask)| POSTINGS_PER_BLOCK_DECODED + mask.count_ones() as usize).sum()
 }
 
-impl LiveMasks {
+impl LearntMasks {
     /// The grant is for what it learns.
-    pub fn new(postings: usize, grant: Grant) -> LiveMasks {
+    pub fn new(postings: usize, grant: Grant) -> LearntMasks {
         let superblocks = vec![Superblock::Unknown(0); postings.div_ceil(POSTINGS)];
-        LiveMasks { superblocks, postings, first_known: Checked::new(None), grant }
+        LearntMasks { superblocks, postings, first_known: Checked::new(None), known: 0, grant }
     }
 
     /// What those of so many postings take before that.
@@ -57,10 +60,13 @@ impl LiveMasks {
     }
 
     pub fn clear(&mut self) {
-        let known = self.superblocks.iter().filter(|it| matches!(it, Superblock::Known(_))).count();
-        self.grant.shrink(known * KNOWN_BYTES);
+        self.grant.shrink(std::mem::take(&mut self.known) * KNOWN_BYTES);
         self.superblocks.fill(Superblock::Unknown(0));
         self.first_known = Checked::new(None);
+    }
+
+    pub fn knows_most(&self) -> bool {
+        2 * self.known > self.superblocks.len()
     }
 
     /// It knows nothing of earlier blocks.
@@ -68,9 +74,9 @@ impl LiveMasks {
         self.first_known.get().map(|superblock| superblock * SUPERBLOCK)
     }
 
-    /// The postings that `may_have_lived` are dead by the masks' epoch, but perhaps not by the search's.
-    pub fn sift(&mut self, wanted: &Masks, may_have_lived: &Masks) -> Sifted {
-        let mut sifted = Sifted { alive: Masks::like(wanted), ..Sifted::default() };
+    /// The `doubtful` postings fail by the masks, but may pass for this search, as those do that have died after its epoch.
+    pub fn sift(&mut self, wanted: &Masks, doubtful: &Masks) -> Told {
+        let mut told = Told { passing: Masks::like(wanted), ..Told::default() };
         let mut ahead = wanted.by_superblock();
         ahead.by_ref().take(SUPERBLOCKS_AHEAD).for_each(|(number, _)| self.prefetch(number));
         for (number, entries) in wanted.by_superblock() {
@@ -79,7 +85,7 @@ impl LiveMasks {
             match &mut self.superblocks[number] {
                 Superblock::Known(masks) => {
                     let masks = masks.get();
-                    blocks.for_each(|(block, mask)| sifted.alive.push(block, mask & masks[block % SUPERBLOCK]));
+                    blocks.for_each(|(block, mask)| told.passing.push(block, mask & masks[block % SUPERBLOCK]));
                 }
                 Superblock::Unknown(spent) => {
                     *spent = spent.saturating_add(cost_of_asking(entries) as u32);
@@ -87,30 +93,31 @@ impl LiveMasks {
                     let cost_of_all = all.len() + POSTINGS_PER_BLOCK_DECODED * all.len().div_ceil(BLOCK);
                     let is_due = *spent as f32 >= SPENT_BEFORE_LEARNING * cost_of_all as f32;
                     match is_due && self.grant.has_room_for(KNOWN_BYTES) {
-                        true => sifted.to_learn.add_places(all),
-                        false => blocks.for_each(|(block, mask)| sifted.unknown.push(block, mask)),
+                        true => told.to_learn.add_places(all),
+                        false => blocks.for_each(|(block, mask)| told.unknown.push(block, mask)),
                     }
                 }
             }
         }
-        sifted.unknown = sifted.unknown | ((may_have_lived & wanted) - &sifted.to_learn);
-        sifted
+        told.unknown = told.unknown | ((doubtful & wanted) - &told.to_learn);
+        told
     }
 
-    /// Takes in which postings of some whole superblocks are alive at its epoch.
-    pub fn learn(&mut self, asked: &Masks, alive: &Masks) {
-        let mut mask_of = alive.finder();
+    /// Takes in which postings of some whole superblocks pass.
+    pub fn learn(&mut self, asked: &Masks, passing: &Masks) {
+        let mut mask_of = passing.finder();
         for (number, _) in asked.by_superblock() {
             if matches!(self.superblocks[number], Superblock::Known(_)) || !self.grant.grow(KNOWN_BYTES) {
                 continue;
             }
             let masks = std::array::from_fn(|block| mask_of(number * SUPERBLOCK + block));
             self.superblocks[number] = Superblock::Known(Checked::new(masks.into()));
+            self.known += 1;
             self.first_known = Checked::new(Some(self.first_known.get().map_or(number, |first| first.min(number))));
         }
     }
 
-    /// Takes note that the postings at some ascending places have died.
+    /// Takes note that the postings at some ascending places no longer pass.
     pub fn remove(&mut self, places: &[usize]) {
         let mut ahead = places.iter().map(|place| place / POSTINGS);
         for places in places.chunk_by(|a, b| a / POSTINGS == b / POSTINGS) {
@@ -130,8 +137,8 @@ impl LiveMasks {
 
 /// Those of so many superblocks, of which there is memory for so many.
 #[cfg(test)]
-fn with_room(superblocks: usize, room: usize) -> LiveMasks {
-    LiveMasks::new(superblocks * POSTINGS, crate::Allowance::new(room * KNOWN_BYTES * 3 / 2).empty_grant())
+fn with_room(superblocks: usize, room: usize) -> LearntMasks {
+    LearntMasks::new(superblocks * POSTINGS, crate::Allowance::new(room * KNOWN_BYTES * 3 / 2).empty_grant())
 }
 
 #[test]
@@ -139,14 +146,14 @@ fn nothing_is_learnt_beyond_the_allowance() {
     let (mut masks, all) = (with_room(3, 2), Masks::at(0..3 * POSTINGS));
     for _ in 0..2 {
         masks.learn(&all, &all);
-        let Sifted { alive, unknown, to_learn } = masks.sift(&all, &Masks::NONE);
-        assert_eq!([alive.len(), unknown.len(), to_learn.len()], [2 * POSTINGS, POSTINGS, 0]);
+        let Told { passing, unknown, to_learn } = masks.sift(&all, &Masks::NONE);
+        assert_eq!([passing.len(), unknown.len(), to_learn.len()], [2 * POSTINGS, POSTINGS, 0]);
         masks.clear();
     }
 }
 
 #[test]
-fn a_flipped_mark_of_a_live_posting_is_not_served() {
+fn a_flipped_bit_is_not_served() {
     let (mut masks, all) = (with_room(1, 1), Masks::at(0..POSTINGS));
     masks.learn(&all, &all);
     let Superblock::Known(known) = &mut masks.superblocks[0] else { panic!("it has been learnt") };
