@@ -3,7 +3,14 @@
 use crate::codec::gallop;
 use crate::rank::ones;
 use crate::{BLOCK, SUPERBLOCK};
+use std::hint::select_unpredictable;
 use std::ops::{BitAnd, BitOr, Range, Sub};
+
+/// Two sets are joined by an index of the second's blocks if the first has so many, within so many, and the second has no more
+/// than so many for each.
+const MIN_INDEXED_BLOCKS: usize = 16;
+const MAX_INDEXED_SPAN: usize = 1024;
+const MAX_INDEXED_PER_BLOCK: usize = 16;
 
 /// A bit for each posting of a block.
 pub type Mask = u128;
@@ -73,6 +80,20 @@ impl Masks {
         self.0.truncate(len + usize::from(mask != 0));
     }
 
+    /// Adds, of the postings of some later blocks than its own, those that `kept` gives for each.
+    #[inline(always)]
+    pub fn append(&mut self, entries: &[Entry], mut kept: impl FnMut(usize) -> Mask) {
+        let start = self.0.len();
+        self.0.extend_from_slice(entries);
+        let (new, mut len) = (&mut self.0[start..], 0);
+        for &(block, mask) in entries {
+            let mask = mask & kept(block as usize);
+            new[len] = (block, mask);
+            len += usize::from(mask != 0);
+        }
+        self.0.truncate(start + len);
+    }
+
     /// Whether it has no posting.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -132,6 +153,26 @@ impl Masks {
             len += usize::from(mask != 0);
         }
         self.0.truncate(len);
+    }
+
+    /// The same, where `kept` is given the other's mask for each block.
+    #[inline(always)]
+    fn narrow_by(&mut self, other: &Masks, kept: impl Fn(Mask) -> Mask) {
+        let span = self.span();
+        let is_of_like_size = (1..=MAX_INDEXED_SPAN.min(MAX_INDEXED_PER_BLOCK * self.0.len())).contains(&other.0.len());
+        if self.0.len() < MIN_INDEXED_BLOCKS || span.len() > MAX_INDEXED_SPAN || !is_of_like_size {
+            let mut mask_of = other.finder();
+            return self.narrow(|block, _| kept(mask_of(block)));
+        }
+        // Which blocks both have cannot be predicted, so a search for each would mostly wait for wrong guesses.
+        let mut places = [u16::MAX; MAX_INDEXED_SPAN + 1];
+        for (place, (block, _)) in (0..).zip(other.blocks()) {
+            places[block.wrapping_sub(span.start).min(MAX_INDEXED_SPAN)] = place;
+        }
+        self.narrow(|block, _| {
+            let place = usize::from(places[block - span.start]);
+            kept(select_unpredictable(place < other.0.len(), &other.0[place.min(other.0.len() - 1)], &(0, 0)).1)
+        });
     }
 
     /// Keeps the postings at some places.
@@ -237,8 +278,7 @@ impl BitAnd<&Masks> for Masks {
     type Output = Masks;
 
     fn bitand(mut self, other: &Masks) -> Masks {
-        let mut mask_of = other.finder();
-        self.narrow(|block, _| mask_of(block));
+        self.narrow_by(other, |theirs| theirs);
         self
     }
 }
@@ -256,8 +296,7 @@ impl Sub<&Masks> for Masks {
 
     fn sub(mut self, other: &Masks) -> Masks {
         if !other.is_empty() {
-            let mut mask_of = other.finder();
-            self.narrow(|block, _| !mask_of(block));
+            self.narrow_by(other, |theirs| !theirs);
         }
         self
     }
@@ -375,6 +414,28 @@ proptest::proptest! {
         let mut places = Vec::new();
         kept.append_places(&mut places);
         assert!(places.iter().eq(a.iter().filter(|&&place| (start..end).contains(&(place as usize)))));
+    }
+}
+
+#[test]
+fn sets_of_any_sizes_and_spans_are_joined_block_by_block() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let [ours, theirs] = [(); 2].map(|()| {
+            let (start, odds) = (rng.usize(..300), rng.choice([1, 2, 30]).unwrap());
+            let blocks = start..start + rng.choice([20, 500, MAX_INDEXED_SPAN, MAX_INDEXED_SPAN + 1]).unwrap();
+            let has = |block| blocks.contains(&block) && rng.u8(..odds) == 0;
+            Vec::from_iter((0..1400).map(has))
+                .into_iter()
+                .map(|has| Mask::from(has) * Mask::from(rng.u8(1..8)))
+                .collect::<Vec<_>>()
+        });
+        let masks = |mask_of: &dyn Fn(usize) -> Mask| {
+            Masks((0..ours.len()).map(|block| (block as u32, mask_of(block))).filter(|entry| entry.1 != 0).collect())
+        };
+        let [a, b] = [&ours, &theirs].map(|set| masks(&|block| set[block]));
+        assert_eq!(a.clone() & &b, masks(&|block| ours[block] & theirs[block]));
+        assert_eq!(a - &b, masks(&|block| ours[block] & !theirs[block]));
     }
 }
 

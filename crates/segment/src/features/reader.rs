@@ -1,18 +1,30 @@
 //! Finds which of some postings have a feature. Of its keys, only the runs that reach into their blocks are decoded.
 
-use super::gaps::{RUN_KEYS, each_group};
+use super::gaps::{Found, GROUP_KEYS, RUN_KEYS, find_within};
 use super::{CHUNK, Chunk, Feature, Features, KEY_BYTES, SKIP_BYTES, place_bits};
-use crate::codec::bisect;
+use crate::codec::{bisect, gallop};
 use crate::lines::{Buffer, CONTENT_BYTES};
 use crate::mask::Entry;
 use crate::{BLOCK, Mask, Masks};
 use crate::{each_item, mask_in};
-use smallvec::{SmallVec, smallvec};
-use std::ops::{ControlFlow, Range};
+use smallvec::SmallVec;
+use std::ops::Range;
 
 const CHUNK_BLOCKS: usize = CHUNK / BLOCK;
 /// A search among skips waits for so many lines at once.
 const LINES_AT_ONCE: usize = 16;
+/// Up to so many places are looked for among the wanted blocks. With more, each of those is looked up among the places.
+const FEW_PLACES: usize = 64;
+
+/// The postings that have a feature, from the first wanted block on.
+struct Places {
+    /// How many blocks they may lie in.
+    blocks: usize,
+    /// Ascending.
+    few: SmallVec<[u16; FEW_PLACES]>,
+    /// A bit for each of the others. It is empty if there are none, and otherwise its length is a power of two.
+    bits: Vec<u64>,
+}
 
 impl<'a> Features<'a> {
     /// Those of some postings that are known to have a feature.
@@ -110,29 +122,12 @@ impl Chunk<'_> {
         let end = (key_of(&wanted[wanted.len() - 1]) + BLOCK as u64).min(first_key + self.postings as u64);
         let keys = key_of(&wanted[0])..end;
 
-        let mut words: SmallVec<[u64; 64]> = smallvec![0; 2 * (keys.end - keys.start).div_ceil(BLOCK as u64) as usize];
-        let (bits, mut buffer, mut has_any) = (&mut words[..], Buffer::EMPTY, false);
-        for (len, mut lowest, range) in self.runs_for(&keys, wanted.iter().map(key_of)) {
-            let _ = each_group(self.file.read_with(range, &mut buffer), len, &mut lowest, |group| {
-                let last = group[group.len() - 1];
-                if last >= keys.start {
-                    let mut set = |key: &u64| bits[(key - keys.start) as usize / 64] |= 1 << ((key - keys.start) % 64);
-                    match group[0] >= keys.start && last < keys.end {
-                        true => group.iter().for_each(&mut set),
-                        false => group.iter().filter(|key| keys.contains(key)).for_each(&mut set),
-                    }
-                    has_any |= group[0] < keys.end;
-                }
-                if last < keys.end { ControlFlow::Continue(()) } else { ControlFlow::Break(last) }
-            });
+        let blocks = (keys.end - keys.start).div_ceil(BLOCK as u64) as usize;
+        let (mut places, mut buffer) = (Places { blocks, few: SmallVec::new(), bits: Vec::new() }, Buffer::EMPTY);
+        for (len, lowest, range) in self.runs_for(&keys, wanted.iter().map(key_of)) {
+            find_within(self.file.read_with(range, &mut buffer), len, lowest, &keys, &mut places);
         }
-        if has_any {
-            out.reserve(wanted.len());
-            for &(block, mask) in wanted {
-                let [low, high] = bits.as_chunks().0[(block - wanted[0].0) as usize];
-                out.push(block as usize, mask & (Mask::from(high) << 64 | Mask::from(low)));
-            }
-        }
+        places.add_to(wanted, out);
     }
 
     /// The runs that may have some keys, of the blocks whose first keys are given. Each is its length, the lowest key that it
@@ -174,5 +169,56 @@ impl Chunk<'_> {
         }
         self.file.prefetch(self.skip_position(from), ((to - from) * SKIP_BYTES).div_ceil(CONTENT_BYTES) + 1);
         bisect(from, to, is_passed)
+    }
+}
+
+impl Found for Places {
+    #[inline(always)]
+    fn many(&mut self, places: [u16; GROUP_KEYS]) {
+        match self.bits.is_empty() && self.few.len() + GROUP_KEYS <= FEW_PLACES {
+            true => self.few.extend_from_slice(&places),
+            false => self.set(&places),
+        }
+    }
+
+    #[inline(always)]
+    fn one(&mut self, place: u16) {
+        if self.few.len() < FEW_PLACES { self.few.push(place) } else { self.set(&[place]) }
+    }
+}
+
+impl Places {
+    #[inline(always)]
+    fn set(&mut self, places: &[u16]) {
+        if self.bits.is_empty() {
+            self.bits = vec![0; (2 * self.blocks).next_power_of_two()];
+        }
+        let Some(last) = self.bits.len().checked_sub(1) else { return };
+        let bits = &mut self.bits[..=last];
+        places.iter().for_each(|&place| bits[usize::from(place / 64) & last] |= 1 << (place % 64));
+    }
+
+    /// Adds those that are wanted.
+    #[inline(always)]
+    fn add_to(mut self, wanted: &[Entry], out: &mut Masks) {
+        let first = wanted[0].0;
+        if !self.bits.is_empty() {
+            let few = std::mem::take(&mut self.few);
+            self.set(&few);
+            return out.append(wanted, |block| {
+                let [low, high] = self.bits.as_chunks().0[block - first as usize];
+                Mask::from(high) << 64 | Mask::from(low)
+            });
+        }
+        let (is_whole, mut at) = (wanted.len() == self.blocks, 0);
+        out.reserve(self.few.len().min(wanted.len()));
+        for places in self.few.chunk_by(|a, b| a / BLOCK as u16 == b / BLOCK as u16) {
+            let ahead = places[0] / BLOCK as u16;
+            let block = first + u32::from(ahead);
+            at = if is_whole { ahead.into() } else { gallop(at, wanted.len(), |at| wanted[at].0 < block) };
+            let having = places.iter().fold(0, |mask: Mask, place| mask | 1 << (place % BLOCK as u16));
+            // The last wanted block is not before any of the places.
+            out.push(block as usize, if wanted[at].0 == block { wanted[at].1 & having } else { 0 });
+        }
     }
 }
