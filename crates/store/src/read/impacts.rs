@@ -66,12 +66,14 @@ impl<'a> ListImpacts<'a> {
                 entries.iter().for_each(|&(block, mask)| sifted.untold.push(block as usize, mask));
                 continue;
             };
-            let mut masks = [0; SUPERBLOCK];
-            champions
-                .shorter_than(too_long)
-                .for_each(|place| masks[place / BLOCK] |= Mask::from(true) << (place % BLOCK));
-            for &(block, mask) in entries {
-                sifted.champions.push(block as usize, mask & masks[block as usize % SUPERBLOCK]);
+            let (mut places, mut rest) = (champions.shorter_than(too_long).peekable(), entries);
+            while let Some(first) = places.peek().map(|place| place / BLOCK) {
+                let own = std::iter::from_fn(|| places.next_if(|place| place / BLOCK == first));
+                let (block, mask) =
+                    (superblock * SUPERBLOCK + first, own.fold(0, |mask: Mask, at| mask | 1 << (at % BLOCK)));
+                rest = &rest[rest.partition_point(|entry| (entry.0 as usize) < block)..];
+                let wanted = rest.first().filter(|entry| entry.0 as usize == block).map_or(0, |entry| entry.1);
+                sifted.champions.push(block, mask & wanted);
             }
         }
         sifted
