@@ -97,6 +97,8 @@ shortcuts! {
     PrunedByScore,
     /// Likewise all of a superblock but some of its champions. The driver must be the only word whose frequencies the bound goes by.
     Impacts,
+    /// Likewise those that a page's worth of newer matches outdo under any weights. The bound must go by all of the facts.
+    Outdone,
     /// Postings are skipped by their numbers. That field must be the first key of the order.
     PrunedByField,
     /// A filter bounds the field that is sorted by. No row of the part may have several values.

@@ -57,7 +57,7 @@ impl<'a> ScoreBounds<'a> {
         if let Some((_, known)) = self.lone.too_long.filter(|&(key, _)| key == least) {
             return known;
         }
-        let mut bar = Bar { least, shortest: 0, longest: Impact::NO_POSTING - 1, splits: 0 };
+        let mut bar = Bar { least, longest: Impact::NO_POSTING - 1, ..Bar::default() };
         let too_long = Impact(std::array::from_fn(|place| {
             self.words[0].times = times_at(place);
             if !self.reaches(&bar, bar.shortest) {

@@ -30,6 +30,7 @@ mod scripts;
 mod spell;
 mod sweep;
 mod tallies;
+mod ties;
 mod verify;
 mod warming;
 mod window;

@@ -52,6 +52,16 @@ impl<'a> Pruner<'a> {
         self.scores = order::is_led_by_score(&pass.goal.sort).then(bounds);
     }
 
+    /// See [`FullClasses::note`](super::ties::FullClasses::note).
+    pub fn note_full_class(&mut self, class: u128, floor: Seq) {
+        self.scores.iter_mut().for_each(|scores| scores.full_classes.note(class, floor));
+    }
+
+    /// The bounds of scores, if they have just read the frequencies of these postings.
+    pub fn knowing(&self, list: &DriverList<'a>, postings: &Masks) -> Option<&ScoreBounds<'a>> {
+        self.scores.as_ref().filter(|scores| scores.has_read(list, postings))
+    }
+
     /// Cuts some blocks of one of the driver's lists into their superblocks.
     pub fn append_runs(
         &mut self,

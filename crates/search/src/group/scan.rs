@@ -538,12 +538,19 @@ impl<'a, P: Peers> Execution<'a, P> {
             unfiltered => unfiltered.each_among(postings, |place| out.is_filtered.each_mut(len)[place] = false),
         }
         out.frequencies.resize(self.pass.lists.len(), Values::Same(Frequency::UNKNOWN));
-        match self.pass.lists[self.driver].is_scored {
-            true => list.sieve.append_times(None, 1, postings, out.frequencies[self.driver].each_mut(0)),
-            false => out.frequencies[self.driver] = Values::Same(Frequency::exactly(1)),
+        let bounds = self.pruner.knowing(list, postings).filter(|_| chosen.are_matches);
+        let known = |id| bounds?.frequencies(id, postings);
+        match known(self.pass.driver) {
+            _ if !self.pass.lists[self.driver].is_scored => {
+                out.frequencies[self.driver] = Values::Same(Frequency::exactly(1))
+            }
+            Some(known) => out.frequencies[self.driver] = known,
+            None => list.sieve.append_times(None, 1, postings, out.frequencies[self.driver].each_mut(0)),
         }
         for (number, test) in self.presence.tests.iter().enumerate() {
-            out.frequencies[test.place] = self.presence.frequencies(number, list, postings, chosen.are_matches);
+            let known = known(test.id).filter(|_| test.is_scored && !test.is_in_phrase);
+            out.frequencies[test.place] =
+                known.unwrap_or_else(|| self.presence.frequencies(number, list, postings, chosen.are_matches));
         }
         out
     }

@@ -294,6 +294,37 @@ fn searches_of_one_word_in_long_lists_are_exact() {
     }
 }
 
+/// Hundreds of matches tie with each page, and the gateway recalls the words' lengths from the searches before.
+#[test]
+fn ties_that_are_skipped_under_presumed_weights_lose_no_hit() {
+    let mut outdone = 0;
+    for seed in 0..6 {
+        World::run(seed, async |world| {
+            let mut shop = Shop { title_words: 8, ..Shop::new(seed) };
+            let mut cluster = Cluster::start(&world, schema(), 4, 240, 1 << 19).await;
+            cluster.slack = 0.05;
+            for round in 0..8 {
+                let listing = |id: usize| (id.to_string(), (!shop.one_in(10)).then(|| shop.listing()));
+                cluster.write(Vec::from_iter((round * 1000..round * 1000 + 1500).map(listing)), round == 2).await;
+                for _ in 0..20 {
+                    let (words, filter) =
+                        (shop.words(&[2, 2, 3]), Vec::from_iter(shop.one_in(3).then(|| shop.filter())));
+                    let query = Query::Bool(match shop.one_in(3) {
+                        true => Bool { should: words, minimum_should_match: 1, filter, ..Bool::default() },
+                        false => Bool { must: words, filter, ..Bool::default() },
+                    });
+                    let search = Search { query, sort: vec![SortKey::new(SortBy::Score, true)], ..shop.search() };
+                    let epoch = shop.random.pick(&cluster.readable_epochs());
+                    let limits = if shop.one_in(2) { Limits::NORMAL } else { shop.random.limits() };
+                    let (_, traffic) = cluster.check(limits, epoch, &search).await;
+                    outdone += usize::from(traffic.shortcuts.contains(&Shortcut::Outdone));
+                }
+            }
+        });
+    }
+    assert!(outdone >= 50, "only {outdone} searches skipped ties");
+}
+
 fn check_shop(seed: u64) {
     World::run(seed, async |world| {
         let mut shop = Shop::new(seed);

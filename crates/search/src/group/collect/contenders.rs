@@ -40,6 +40,8 @@ pub struct Contenders {
     classes: HashMap<u128, Class>,
     /// Whether any class has a page's worth of members.
     is_any_full: bool,
+    /// The classes whose floors have risen since they were last taken, with those.
+    pub risen: SmallVec<[(u128, Seq); 2]>,
     /// How many more matches may be dropped for their class. With true weights, whole blocks of such ties are skipped.
     patience: usize,
     /// See [`Facts::are_lacking`](crate::step::Facts::are_lacking).
@@ -52,13 +54,16 @@ struct Class {
     members: SmallVec<[Seq; 8]>,
     /// A page's worth have this or more.
     floor: Seq,
+    /// Whether that has ever been worked out.
+    has_been_raised: bool,
 }
 
 impl Contenders {
     pub fn new(score: &Score, depth: usize, patience: usize) -> Contenders {
         let layout = Layout::of(score);
         let has_given_up = !layout.fits();
-        Contenders { layout, depth, classes: HashMap::default(), is_any_full: false, patience, has_given_up }
+        let (classes, risen) = Default::default();
+        Contenders { layout, depth, classes, is_any_full: false, risen, patience, has_given_up }
     }
 
     /// Works out the classes of some matches, whose frequencies are all known.
@@ -99,12 +104,13 @@ impl Contenders {
 
     /// Takes note of live matches, each with what breaks its ties, and tells which of them are still contenders.
     pub fn admit(&mut self, classes: &[u128], tie_breakers: &[Seq]) -> Values<bool> {
-        for (&class, &seq) in classes.iter().zip(tie_breakers) {
-            let class = self.classes.entry(class).or_default();
+        for (&facts, &seq) in classes.iter().zip(tie_breakers) {
+            let class = self.classes.entry(facts).or_default();
             if seq >= class.floor {
                 class.members.push(seq);
-                if class.members.len() / 2 >= self.depth {
+                if class.members.len() >> u32::from(class.has_been_raised) >= self.depth {
                     class.raise_floor(self.depth);
+                    self.risen.push((facts, class.floor));
                     self.is_any_full = true;
                 }
             }
@@ -142,6 +148,7 @@ impl Contenders {
 impl Class {
     fn raise_floor(&mut self, depth: usize) {
         if self.members.len() >= depth {
+            self.has_been_raised = true;
             // A version may be offered twice.
             self.members.sort_unstable_by(|a, b| b.cmp(a));
             self.members.dedup();

@@ -230,7 +230,13 @@ impl<'a> TopK<'a> {
         self.contenders.iter_mut().for_each(|contenders| contenders.drop_outdone(matches));
     }
 
-    /// The same, brought up to date with every match so far.
+    /// If the weights are presumed, the classes of which a page's worth have been found since it was last asked. Each comes with
+    /// what breaks the tie of the last of those.
+    pub fn take_full_classes(&mut self) -> impl Iterator<Item = (u128, Seq)> {
+        self.contenders.iter_mut().flat_map(|contenders| contenders.risen.drain(..))
+    }
+
+    /// The threshold, brought up to date with every match so far.
     pub fn exact_threshold(&mut self) -> Threshold {
         self.best.raise_threshold();
         self.threshold()
