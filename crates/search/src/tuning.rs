@@ -12,7 +12,7 @@ pub mod plan {
     pub const HANDICAP_PER_CLAUSE: u64 = 3;
     /// A covering list is ranked so many times as fast as one with signatures.
     pub const COVERED_PER_SIGNATURE: usize = 4;
-    /// By its champions, it is ranked at least so many times as fast again.
+    /// By its champions, or by the bounds of a number, it is ranked at least so many times as fast again.
     pub const SIFTED_PER_COVERED: usize = 4;
     /// To probe for all of so many short lists takes longer than the passes of some rarer words that would spare it.
     pub const SHORT_LISTS_FOR_ALTERNATIVES: u64 = 16;

@@ -514,6 +514,14 @@ impl ListBounds<'_> {
         }
     }
 
+    /// A bit for each of some blocks of one superblock, from the first, that is set if its bounds pass a test.
+    #[inline]
+    pub fn passing(&self, blocks: Range<usize>, buffer: &mut Buffer, passes: impl Fn(Bounds) -> bool) -> u64 {
+        let items = self.file.read_with(self.position(blocks.start)..self.position(blocks.end), buffer);
+        (0..blocks.len())
+            .rfold(0, |bits, at| 2 * bits + u64::from(passes(self.bounds_in(&items[at * self.stride()..]))))
+    }
+
     /// Visits those of some postings' blocks.
     #[inline]
     pub fn each_of(&self, postings: &Masks, mut each: impl FnMut(usize, Mask, Bounds)) {

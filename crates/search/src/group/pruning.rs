@@ -210,6 +210,16 @@ impl<'a> Pruner<'a> {
         }
     }
 
+    /// The same for all of some runs, if the list has bounds in the column that is sorted by.
+    pub fn skim_runs(
+        &self,
+        list: &DriverList<'a>,
+        least: NormalizedKey,
+        runs: impl Iterator<Item = Range<usize>> + Clone,
+    ) -> Option<Masks> {
+        list.sieve.skim_blocks(self.sorted_numbers(list.sieve.part)?, &self.interval(least), runs)
+    }
+
     /// The postings whose keys may be this high.
     pub fn competitive(
         &mut self,
@@ -224,7 +234,7 @@ impl<'a> Pruner<'a> {
             return near_enough(nearness, list, least, wanted);
         }
         match (self.sorted_numbers(list.sieve.part), &mut self.scores) {
-            (Some(numbers), _) => list.sieve.within(numbers, &self.interval(least), wanted).possible,
+            (Some(numbers), _) => list.sieve.possibly_within(numbers, &self.interval(least), wanted),
             (None, Some(scores)) if least > Threshold::NONE.key => scores.competitive(list, presence, least, wanted),
             (None, _) => match self.near_enough(list.sieve.part, least) {
                 Some((points, band)) => list.sieve.within(points, &band, wanted).possible,

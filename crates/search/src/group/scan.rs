@@ -322,6 +322,9 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.guess(list.source, purpose);
             let before = std::mem::replace(&mut least, self.least_key(list.source, postings.span().end, purpose));
             if least > before {
+                if self.pruner.column().is_some() {
+                    postings = self.pruner.skim(list, least, postings);
+                }
                 postings = self.pruner.competitive(list, &mut self.presence, least, postings);
             }
             share *= GROWTH;
@@ -405,9 +408,20 @@ impl<'a, P: Peers> Execution<'a, P> {
     async fn rank_window(&mut self, source: &Source<'a>, runs: &[Run]) {
         let (Source { list, prefilter, .. }, purpose) = (source, Purpose::Nominate);
         let least = self.least_key(list.source, runs[runs.len() - 1].end as usize, purpose);
-        let runs = runs.iter().filter(|run| run.best_key >= least);
-        let mut wanted = self.select(source, runs.map(|run| run.start as usize..run.end as usize));
-        wanted = self.pruner.skim(list, least, wanted);
+        let runs = runs.iter().filter(|run| run.best_key >= least).map(|run| run.start as usize..run.end as usize);
+        let mut wanted = match self.pruner.skim_runs(list, least, runs.clone()) {
+            Some(mut skimmed) => {
+                if source.places.len() < list.sieve.postings.len() {
+                    skimmed.keep_places(source.places.clone());
+                }
+                self.add_work(self.driver, runs.count() as u64);
+                self.narrow_selection(list, skimmed)
+            }
+            None => {
+                let selected = self.select(source, runs);
+                self.pruner.skim(list, least, selected)
+            }
+        };
         // Such a list's tests would read every row, whereas the threshold has extremes or a cached column to go by.
         let is_plain = match list.sieve.part.is_memtable() {
             true => !self.is_scored(),
@@ -501,11 +515,16 @@ impl<'a, P: Peers> Execution<'a, P> {
         Source { list, places, .. }: &Source<'a>,
         ranges: impl Iterator<Item = Range<usize>>,
     ) -> Masks {
-        self.presence.forget();
         let mut selected = Masks::NONE;
         ranges.for_each(|blocks| {
             selected.add_places(places.start.max(blocks.start * BLOCK)..places.end.min(blocks.end * BLOCK))
         });
+        self.narrow_selection(list, selected)
+    }
+
+    /// Begins one of some postings within the pass's seqs, less those that other lists rule out at once.
+    fn narrow_selection(&mut self, list: &DriverList<'a>, mut selected: Masks) -> Masks {
+        self.presence.forget();
         self.add_work(self.driver, 4 + selected.blocks().len() as u64 / 8);
         selected = self
             .scans

@@ -269,7 +269,7 @@ impl<'a> Numbers<'a> {
 
     /// The codes that values in a range can have.
     pub fn possible_codes(&self, values: &RangeInclusive<i64>) -> Option<Range<u32>> {
-        Some(self.encoding()?.codes(self.bounds(), values).possible)
+        Some(self.encoding()?.codes(self.bounds(), &self.snap(values)).possible)
     }
 
     /// How long lists have its values beside their postings, if they do.

@@ -9,7 +9,8 @@ use crate::memtable::sliced_block::ValueTest;
 use crate::{BLOCK, Mask};
 use epochal_segment::column::Bounds;
 use epochal_segment::mask::{self, Masks, Verdict};
-use epochal_segment::{CONTENT_BYTES, CodeBits, CodeRanges, ListBounds, Payload, Stride, each_item};
+use epochal_segment::rank::ones;
+use epochal_segment::{Buffer, CONTENT_BYTES, CodeBits, CodeRanges, ListBounds, Payload, Stride, each_item};
 use std::ops::{Range, RangeInclusive};
 use wide::bytemuck::cast;
 use wide::{i8x16, u16x8};
@@ -19,6 +20,8 @@ const AHEAD: usize = 32;
 /// Of so many blocks or more, the bounds of a few tell whether those of the others are worth reading.
 const MIN_BLOCKS_TO_SAMPLE: usize = 256;
 const SAMPLED_BLOCKS: usize = 8;
+/// How many superblocks ahead the cache misses of their blocks' bounds are started.
+const SUPERBLOCKS_AHEAD: usize = 10;
 
 /// The values that a column is tested for.
 #[derive(Clone, Debug)]
@@ -65,6 +68,37 @@ impl<'a> Sieve<'a> {
             }
             _ => wanted,
         }
+    }
+
+    /// The same for all the postings of some ascending ranges of blocks, each within a superblock. `None` unless the list has bounds.
+    pub fn skim_blocks(
+        &self,
+        numbers: Numbers<'a>,
+        interval: &Interval,
+        ranges: impl Iterator<Item = Range<usize>> + Clone,
+    ) -> Option<Masks> {
+        let bounds = self.postings.block_bounds(numbers)?;
+        let (mut kept, mut ahead, mut buffer) = (Masks::NONE, ranges.clone(), Buffer::EMPTY);
+        ahead.by_ref().take(SUPERBLOCKS_AHEAD).for_each(|blocks| bounds.prefetch(blocks));
+        for blocks in ranges {
+            ahead.next().into_iter().for_each(|blocks| bounds.prefetch(blocks));
+            let passing = ones(bounds.passing(blocks.clone(), &mut buffer, |it| interval.may_pass(it)));
+            for block in passing.map(|at| blocks.start + at as usize) {
+                kept.push(block, mask::first(self.postings.places(block).len()));
+            }
+        }
+        Some(kept)
+    }
+
+    /// Those that may pass, of postings that have been skimmed. Their blocks' bounds are not read again.
+    pub fn possibly_within(&self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
+        let is_open = interval.may_pass(numbers.bounds()) && !interval.must_pass(numbers.bounds());
+        let codes = self.codes(numbers).filter(|_| is_open && !numbers.is_multi_valued());
+        let Some((codes, possible)) = codes.zip(numbers.possible_codes(&interval.values)) else {
+            return self.within(numbers, interval, wanted).possible;
+        };
+        let takes_missing = interval.or_missing && numbers.bounds().missing;
+        codes.within(&CodeRanges { certain: possible.clone(), possible }, takes_missing, &wanted).possible
     }
 
     /// Tests a column. Quantized codes leave a few postings open, and a column with several values in a row leaves many.
@@ -142,11 +176,12 @@ impl<'a> Sieve<'a> {
                 coded.iter().flat_map(|it| [it.possible.start..it.certain.start, it.certain.end..it.possible.end]);
             let mut edges = Vec::from_iter(ends.filter(|codes| !codes.is_empty()));
             edges.dedup();
-            codes.each_block(wanted, |block, mask, codes| {
-                let on_edges = edges.iter().fold(0, |all, edge| all | codes_within(codes, edge));
+            let bits = codes.bits();
+            codes.each_stored_block(wanted, |block, mask, codes| {
+                let on_edges = edges.iter().fold(0, |all, edge| all | codes_within(codes, bits, edge));
                 open.push(block, mask & on_edges);
                 for (count, CodeRanges { certain, .. }) in counts.iter_mut().zip(&coded) {
-                    *count += (mask & !on_edges & codes_within(codes, certain)).count_ones();
+                    *count += (mask & !on_edges & codes_within(codes, bits, certain)).count_ones();
                 }
             });
         }
@@ -317,12 +352,13 @@ impl Codes<'_> {
             });
             return verdict;
         }
-        self.each_block(wanted, |block, mask, codes| {
-            let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
-            let passing = mask & codes_within(codes, possible);
+        let bits = self.bits();
+        self.each_stored_block(wanted, |block, mask, codes| {
+            let missing = if takes_missing { codes_within(codes, bits, &(0..1)) } else { 0 };
+            let passing = mask & codes_within(codes, bits, possible);
             verdict.possible.push(block, passing | mask & missing);
             if certain != possible {
-                verdict.open.push(block, passing & !codes_within(codes, certain));
+                verdict.open.push(block, passing & !codes_within(codes, bits, certain));
             }
         });
         verdict
@@ -359,18 +395,18 @@ impl ByteRange {
     }
 }
 
-/// The postings of a block whose codes, of one byte or two, are in a range.
-#[inline]
-fn codes_within(codes: &[u8], range: &Range<u32>) -> Mask {
-    let Some(last) = (range.len() as u32).checked_sub(1) else { return 0 };
-    if codes.len() == BLOCK {
-        return ByteRange::new(range).test(codes);
-    }
+/// The postings of a block whose codes are in a range. Each is stored as a byte, or else as some bits of two.
+#[inline(always)]
+fn codes_within(stored: &[u8], bits: Option<CodeBits>, range: &Range<u32>) -> Mask {
+    let end = range.end.min(u32::from(bits.map_or(u8::MAX.into(), |bits| bits.mask)) + 1);
+    let Some(last) = end.checked_sub(range.start + 1) else { return 0 };
+    let Some(CodeBits { shift, mask }) = bits else { return ByteRange::new(&(range.start..end)).test(stored) };
+    let [start, last, mask] = [range.start as u16, last as u16, mask].map(|it| u16x8::splat(it << shift));
+    let stored: &[[u8; 2]; BLOCK] = stored.as_chunks().0.first_chunk().expect("each posting has two bytes");
     let mut bytes = [0; BLOCK / 8];
-    let codes: &[[u8; 2]; BLOCK] = codes.as_chunks().0.try_into().expect("a code has one byte or two");
-    for (codes, out) in codes.as_chunks().0.iter().zip(&mut bytes) {
-        let distances = u16x8::from(codes.map(u16::from_le_bytes) as [u16; 8]) - u16x8::splat(range.start as u16);
-        *out = distances.min(u16x8::splat(last as u16)).simd_eq(distances).to_bitmask() as u8;
+    for (stored, out) in stored.as_chunks().0.iter().zip(&mut bytes) {
+        let distances = (u16x8::from(stored.map(u16::from_le_bytes) as [u16; 8]) & mask) - start;
+        *out = distances.min(last).simd_eq(distances).to_bitmask() as u8;
     }
     Mask::from_le_bytes(bytes)
 }
