@@ -360,6 +360,10 @@ pub fn first(len: usize) -> Mask {
 /// Appends `make(place)` for each place in a mask, in order.
 #[inline]
 pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
+    // Among sparse postings this is predictable, and which half has the one is not.
+    if mask.is_power_of_two() {
+        return out.push(make(mask.trailing_zeros() as usize % BLOCK));
+    }
     // Ranges tell the vector their lengths, so it checks its room only once for each.
     for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
         out.extend((0..word.count_ones()).map(|_| {
@@ -373,6 +377,9 @@ pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
 /// Those of some places that pass. It does not branch on whether they do.
 #[inline(always)]
 pub fn keep(mask: Mask, mut passes: impl FnMut(usize) -> bool) -> Mask {
+    if mask.is_power_of_two() {
+        return mask & Mask::from(passes(mask.trailing_zeros() as usize % BLOCK)).wrapping_neg();
+    }
     let mut halves = [mask as u64, (mask >> 64) as u64];
     for (half, start) in halves.iter_mut().zip([0, 64]) {
         *half = ones(*half).fold(0, |kept, bit| kept | u64::from(passes(start + bit as usize)) << bit);

@@ -85,7 +85,10 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Ranks those that have been put off. No others are afterwards.
     pub async fn rank_postponed(&mut self) {
         let Some(postponed) = self.guesses.first.postponed.take() else { return };
-        let codes = Vec::from_iter(postponed.iter().map(|(list, matches)| self.pruner.codes(list, matches)));
+        // Of a few, nearly all enter the page.
+        let are_many = postponed.iter().map(|(_, matches)| matches.len()).sum::<usize>() > self.first_share();
+        let codes_of = |(list, matches): &(_, _)| if are_many { self.pruner.codes(list, matches) } else { Vec::new() };
+        let codes = Vec::from_iter(postponed.iter().map(codes_of));
         if let Some(key) = self.guess_by_codes(postponed.iter().map(|(list, _)| list).zip(&codes)) {
             Shortcut::GuessByCodes.note();
             let first = &mut self.guesses.first;
@@ -142,27 +145,22 @@ impl<'a, P: Peers> Execution<'a, P> {
             return;
         }
         let bounded = lists.filter(|&(place, _)| self.pruner.has_bounds(&self.reader.postings[place]));
-        let runs = Vec::from_iter(bounded.flat_map(|(place, own)| runs[own].iter().map(move |run| (place, run))));
+        let bounded = Vec::from_iter(bounded.map(|(place, own)| (&self.reader.postings[place], &runs[own])));
+        let runs = || bounded.iter().flat_map(|&(list, runs)| runs.iter().map(move |run| (list, run)));
+        let blocks = runs().map(|(_, run)| (run.end - run.start) as usize).sum::<usize>();
         // That of the stretches of so many postings which have any of the best.
         let share_with_any = |postings: usize| 1.0 - (-of_postings * postings as f64).exp();
-        let (mut keys, stretches, share);
-        if of_postings * (SUPERBLOCK * BLOCK) as f64 <= MAX_BEST_PER_BOUND {
-            keys = Vec::from_iter(runs.iter().map(|(_, run)| run.best_key));
-            let blocks: u32 = runs.iter().map(|(_, run)| run.end - run.start).sum();
-            (stretches, share) = (f64::from(blocks) / SUPERBLOCK as f64, share_with_any(SUPERBLOCK * BLOCK));
+        let key = if of_postings * (SUPERBLOCK * BLOCK) as f64 <= MAX_BEST_PER_BOUND {
+            let higher = share_with_any(SUPERBLOCK * BLOCK) * blocks as f64 / SUPERBLOCK as f64;
+            key_after(higher as usize, runs().map(|(_, run)| run.best_key))
         } else {
-            share = share_with_any(BLOCK);
-            let wanted = SAMPLED_SUPERBLOCKS.max((SAMPLED_BEST_BLOCKS / share) as usize / SUPERBLOCK);
-            let sample = runs.iter().step_by((runs.len() / wanted).max(1));
-            keys = self.pruner.keys_of_blocks(sample.map(|&(place, run)| (&self.reader.postings[place], run)));
-            stretches = keys.len() as f64;
-        }
-        let place = (share * stretches) as usize;
-        if place < keys.len() {
-            Shortcut::GuessByBounds.note();
-            let (_, &mut key, _) = keys.select_nth_unstable_by_key(place, |&key| Reverse(key));
-            self.guesses.first.key = key.max(self.guesses.first.key);
-        }
+            let share = share_with_any(BLOCK);
+            let wanted = (SAMPLED_SUPERBLOCKS * SUPERBLOCK).max((SAMPLED_BEST_BLOCKS / share) as usize);
+            let keys = self.pruner.keys_of_blocks(runs().step_by((blocks / wanted).max(1)));
+            key_after((share * keys.len() as f64) as usize, keys.into_iter())
+        };
+        Shortcut::GuessByBounds.note_if(|| key.is_some());
+        self.guesses.first.key = self.guesses.first.key.max(key.unwrap_or(NormalizedKey::MIN));
     }
 
     /// The share of the postings that the page is likely to be among, if the condition has nothing to do with the order.
@@ -178,4 +176,20 @@ impl<'a, P: Peers> Execution<'a, P> {
         let depth = self.pass.goal.depth as f64;
         Some((depth + STANDARD_DEVIATIONS * depth.sqrt() + SPARE_HITS) / matches.max(1.0))
     }
+}
+
+/// The highest key after so many. Few of them are held at a time.
+fn key_after(higher: usize, keys: impl Iterator<Item = NormalizedKey>) -> Option<NormalizedKey> {
+    let select = |best: &mut [NormalizedKey]| *best.select_nth_unstable_by_key(higher, |&key| Reverse(key)).1;
+    let (mut best, mut floor) = (Vec::new(), NormalizedKey::MIN);
+    keys.for_each(|key| {
+        if key > floor {
+            best.push(key);
+            if best.len() > 4 * (higher + 1) {
+                floor = select(&mut best);
+                best.truncate(higher + 1);
+            }
+        }
+    });
+    (higher < best.len()).then(|| select(&mut best))
 }

@@ -72,7 +72,6 @@ impl<'a> Pruner<'a> {
         let superblocks = blocks.start / SUPERBLOCK..blocks.end.div_ceil(SUPERBLOCK);
         let blocks_of =
             |number: usize| (number * SUPERBLOCK).max(blocks.start)..((number + 1) * SUPERBLOCK).min(blocks.end);
-        runs.reserve(superblocks.len());
         let mut add = |number: usize, best_key: NormalizedKey| {
             let Range { start, end } = blocks_of(number);
             runs.push(Run { best_key, end: end as u32, start: start as u32 });

@@ -342,7 +342,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         for &(place, _) in unranked.iter().filter(|(_, blocks)| !blocks.is_empty()).take(SUPERBLOCK) {
             self.pruner.prefetch(reader.postings[place].0, reader.postings[place].1);
         }
-        let (mut runs, mut lists) = (Vec::new(), Vec::with_capacity(cursor.left));
+        let most_runs = unranked.iter().map(|(_, blocks)| blocks.len().div_ceil(SUPERBLOCK) + 1).sum();
+        let (mut runs, mut lists) = (Vec::with_capacity(most_runs), Vec::with_capacity(cursor.left));
         for (place, blocks) in unranked {
             let ((part, postings, _), first) = (reader.postings[place], runs.len());
             self.add_work(self.driver, 1 + blocks.len() as u64 / 8);

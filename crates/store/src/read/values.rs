@@ -416,7 +416,20 @@ fn every_range_of_bytes_has_just_its_own_codes() {
     for first in [0, 128] {
         let codes: [u8; BLOCK] = std::array::from_fn(|place| first + place as u8);
         for range in (0..256).flat_map(|start| (start..=256).map(move |end| start..end)) {
-            assert_eq!(codes_within(&codes, &range), mask::passing(&codes, |code| range.contains(&code.into())));
+            assert_eq!(codes_within(&codes, None, &range), mask::passing(&codes, |code| range.contains(&code.into())));
         }
+    }
+}
+
+#[test]
+fn a_code_in_some_bits_of_two_bytes_is_tested_as_if_it_were_alone() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let width = rng.u32(1..=u16::BITS);
+        let bits = CodeBits { shift: rng.u32(..=u16::BITS - width), mask: u16::MAX >> (u16::BITS - width) };
+        let stored: [u16; BLOCK] = std::array::from_fn(|_| rng.u16(..));
+        let range = rng.u32(..2 << width)..rng.u32(..2 << width);
+        let expected = mask::passing(&stored, |both| range.contains(&bits.extract(both).into()));
+        assert_eq!(codes_within(stored.map(u16::to_le_bytes).as_flattened(), Some(bits), &range), expected);
     }
 }
