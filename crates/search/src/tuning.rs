@@ -20,6 +20,8 @@ pub mod plan {
     pub const TALLIED_PER_COUNTED: usize = 16;
     /// A search that a tag drives reads a row or probes for each posting, in which time a word's list has so many tested.
     pub const COVERED_PER_ROW: u64 = 64;
+    /// However many very common words it asks about, it takes no longer for a posting than they do to join so many with it.
+    pub const COMMON_PER_ROW: u64 = 48;
     /// Unless it is scored or counts all, it needs no more of those than the postings of so many ranges are worth.
     pub const RANGES_FOR_A_SORTED_TAG: u64 = 6;
     /// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks'

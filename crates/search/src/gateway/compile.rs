@@ -2,7 +2,7 @@
 
 use super::expand::TermRange;
 use super::phrase::bounding_words;
-use super::plan::is_exhaustive;
+use super::plan::{is_exhaustive, is_found_by_extremes};
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::functions::{Clause, Functions};
@@ -39,6 +39,8 @@ pub struct Compiled {
     pub is_scored: bool,
     /// See [`is_exhaustive`].
     pub is_exhaustive: bool,
+    /// See [`is_found_by_extremes`].
+    pub is_found_by_extremes: bool,
     /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
     pub documents: u64,
     /// Set if only this field's lists may drive, since the order is by their postings' attachments.
@@ -199,6 +201,7 @@ impl Compiler<'_> {
         }
         Ok((
             Compiled {
+                is_found_by_extremes: !is_scored && is_found_by_extremes(self.index, search, &condition),
                 condition,
                 score,
                 is_scored,

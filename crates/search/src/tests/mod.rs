@@ -9,6 +9,7 @@ mod facets;
 mod fields;
 mod filter_cache;
 mod geo;
+mod joining;
 mod keystrokes;
 mod marks;
 mod naive;
