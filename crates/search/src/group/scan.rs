@@ -396,7 +396,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             best.sort_unstable_by_key(|run| run.start);
             *share = share.saturating_add((GROWTH - 1) * best.len());
             let source = opened.get_or_insert_with(|| self.open(place));
-            for window in best.rchunks(self.widest_window(source).div_ceil(SUPERBLOCK)) {
+            for window in windows(best, self.widest_window(source).div_ceil(SUPERBLOCK)) {
                 self.rank_window(source, window).await;
                 if self.nominees.held >= self.round_candidates() {
                     self.verify().await?;
@@ -586,4 +586,17 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.peers.pause().await;
         }
     }
+}
+
+/// Cuts some ascending runs into windows of at most so many, the newest first. As far as it can, it keeps in step with the chunks of
+/// features, each of which would otherwise be searched twice.
+fn windows(mut runs: &[Run], width: usize) -> impl Iterator<Item = &[Run]> {
+    let chunk = move |run: &Run| run.start as usize / (width * SUPERBLOCK);
+    std::iter::from_fn(move || {
+        let mut first = runs.len().saturating_sub(width);
+        if let Some(cut) = first.checked_sub(1).map(|before| chunk(&runs[before])) {
+            first += runs[first..runs.len() - 1].partition_point(|run| chunk(run) == cut);
+        }
+        runs.split_off(first..).filter(|window| !window.is_empty())
+    })
 }
