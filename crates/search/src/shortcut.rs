@@ -91,6 +91,8 @@ shortcuts! {
     TallyOfAStretch,
     /// Facets are counted by the codes beside the postings. An aggregation must offer a facet for that.
     FacetsByCodes,
+    /// Likewise by a memtable's cached columns. No row may have several keywords.
+    FacetsOfAMemtable,
     /// Beside those, others are given the matches as candidates. The list then gets no tally.
     SomeFacetsByRows,
     /// Postings are skipped by a bound of their scores. The best must come first, and the weights must be known.

@@ -137,6 +137,17 @@ impl DeleteEpochs {
         self.run(row).deletes.try_lock().inspect(|deletes| prefetch(deletes, deletes.len()));
     }
 
+    /// Starts the second cache miss of [`is_by`](Self::is_by), for those of some rows that will have one. In a memtable, most do.
+    #[inline]
+    pub fn prefetch_later(&self, rows: impl Iterator<Item = RowId>, epoch: Epoch) {
+        let mut last = None;
+        for run in rows.filter(|row| last.replace(row / RUN_ROWS) != Some(row / RUN_ROWS)).map(|row| self.run(row)) {
+            if let Some(deletes) = (run.latest() > epoch).then(|| run.deletes.try_lock()).flatten() {
+                prefetch(&deletes, deletes.len().saturating_sub(1));
+            }
+        }
+    }
+
     /// For a walk through the runs that has come to this row's.
     #[inline]
     pub fn prefetch_ahead(&self, row: RowId) {

@@ -10,6 +10,7 @@ use crate::delete_epochs::{DeleteEpochs, RUN_WORDS};
 use crate::{RowId, Segment, codec::prefetch, rank::ones};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -209,18 +210,23 @@ impl Deletes {
     /// Clears the rows that were dead at an epoch. Which those are cannot be predicted, so there are no branches on it:
     /// each wrong guess would throw away the cache misses in flight.
     pub fn sift(&self, settled: &RowSet, epoch: Epoch, rows: &mut [Option<RowId>]) {
-        for rows in rows.chunks_mut(64) {
+        const AT_ONCE: usize = 64;
+        let mut unsettled = SmallVec::<[(usize, RowId); AT_ONCE]>::new();
+        for (rows, first) in rows.chunks_mut(AT_ONCE).zip((0..).step_by(AT_ONCE)) {
             rows.iter().flatten().for_each(|&row| self.prefetch(settled, row));
-            let mut unsettled = 0;
+            let mut killed = 0;
             for (place, slot) in rows.iter_mut().enumerate() {
                 let Some(row) = *slot else { continue };
                 let is_settled = settled.contains(row);
-                unsettled |= u64::from(self.bits_around(row).contains(row) & !is_settled) << place;
+                killed |= u64::from(self.bits_around(row).contains(row) & !is_settled) << place;
                 *slot = select_unpredictable(is_settled, None, Some(row));
             }
-            let unsettled = || ones(unsettled).map(|place| place as usize);
-            unsettled().for_each(|place| self.epochs.prefetch(rows[place].unwrap_or(0)));
-            unsettled().for_each(|place| rows[place] = rows[place].filter(|&row| !self.is_dead(row, epoch)));
+            unsettled.extend(ones(killed).map(|place| (first + place as usize, rows[place as usize].unwrap_or(0))));
+        }
+        for unsettled in unsettled.chunks(AT_ONCE) {
+            unsettled.iter().for_each(|&(_, row)| self.epochs.prefetch(row));
+            self.epochs.prefetch_later(unsettled.iter().map(|&(_, row)| row), epoch);
+            unsettled.iter().for_each(|&(at, row)| rows[at] = (!self.is_dead(row, epoch)).then_some(row));
         }
     }
 

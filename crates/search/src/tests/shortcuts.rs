@@ -80,6 +80,7 @@ const NARROW: &[(Shortcut, &[&str])] = &[
     (GuessByBounds, &[]),
     (RankedAgain, &[]),
     (Plane, &["anything"]),
+    (FacetsOfAMemtable, &["anything"]),
 ];
 
 /// Only the searches of documents with [offers](super::offers) have these.

@@ -99,6 +99,24 @@ impl SlicedBlock {
         (passing, wanted & !head.present)
     }
 
+    /// Shows the values of some postings. It takes as long for one as for all.
+    #[inline]
+    pub fn each_value(&self, wanted: Mask, mut each: impl FnMut(Option<i64>)) {
+        let (head, varying) = (self.head(), self.varying_bits());
+        let mut halves = [[0; HALF]; 2];
+        for bit in ones(varying) {
+            let plane = self.plane(&head, bit);
+            [halves[0][bit as usize], halves[1][bit as usize]] = [plane as u64, (plane >> HALF) as u64];
+        }
+        for (bits, first) in halves.map(transposed).iter().zip([0, HALF]) {
+            let present = (head.present >> first) as u64;
+            for place in ones((wanted >> first) as u64) {
+                let value = (head.min & !varying | bits[place as usize % HALF]) ^ SIGN;
+                each((present >> place & 1 == 1).then_some(value as i64));
+            }
+        }
+    }
+
     /// Those of some postings whose values are above a bound.
     #[inline]
     fn above(&self, head: &Head, bound: u64, wanted: Mask) -> Mask {
@@ -173,6 +191,9 @@ mod tests {
                 let bits =
                     (0..rng.u8(..4)).fold(0, |bits, _| bits | 1 << [63, rng.u8(..64), rng.u8(..4)][rng.usize(..3)]);
                 let wanted = [Mask::MAX, rng.u128(..)][rng.usize(..2)];
+                let mut shown = Vec::new();
+                block.each_value(wanted, |value| shown.push(value));
+                assert!(shown.into_iter().eq(mask::places(wanted).map(|place| values[place])));
                 for test in [ValueTest::Within(low..=high), ValueTest::HasAllOf(bits)] {
                     let passing = mask::passing(&values, |value| value.is_some_and(|it| test.passes(it)));
                     let missing = mask::passing(&values, |value| value.is_none());
@@ -190,6 +211,7 @@ mod tests {
             let mut block = SlicedBlock::new(&values);
             block.0[word] ^= 1 << bit;
             assert!(crate::Damage::catch(|| block.test(&test, Mask::MAX)).is_err());
+            assert!(crate::Damage::catch(|| block.each_value(1, drop)).is_err());
         }
     }
 }

@@ -7,7 +7,21 @@ use crate::memtable::sliced_block::{SlicedBlock, ValueTest};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_segment::mask::Masks;
 
+/// So many rows are read in the time that a cached block takes to give up its values.
+const ROWS_PER_CACHED_BLOCK: usize = 12;
+
 impl<'a> Sieve<'a> {
+    /// Shows each posting's value, in any order, in a column where no row has several.
+    pub(super) fn each_value(&self, numbers: Numbers<'a>, wanted: &Masks, mut each: impl FnMut(Option<i64>)) {
+        let (any, mut rest) = (ValueTest::Within(i64::MIN..=i64::MAX), wanted.clone());
+        if wanted.has_over(ROWS_PER_CACHED_BLOCK * wanted.blocks().len()) {
+            rest = self.each_cached(numbers, rest, &any, |_, wanted, cached| cached.each_value(wanted, &mut each));
+        }
+        if !rest.is_empty() {
+            self.read_rows(numbers, &rest).into_iter().for_each(each);
+        }
+    }
+
     /// The postings whose value passes a test, or if `or_missing` have none, in a column where no row has several.
     pub(super) fn test_rows(&self, numbers: Numbers<'a>, wanted: Masks, test: &ValueTest, or_missing: bool) -> Masks {
         let mut passing = Masks::NONE;

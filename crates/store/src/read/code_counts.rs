@@ -34,9 +34,18 @@ static PACKINGS: [[u8; 2 * LANES]; 1 << LANES] = {
 };
 
 impl<'a> Sieve<'a> {
-    /// Adds one to the count of each posting's [code](Self::append_codes) in a column. The list must have those.
+    /// Whether a column of keywords can be [counted](Self::count_codes) without a row for each posting.
+    pub fn can_count(&self, ordinals: Numbers<'a>) -> bool {
+        let may_be_cached = self.part.is_memtable() && self.postings.len() >= BLOCK && !ordinals.is_multi_valued();
+        may_be_cached || self.has_codes_of(ordinals)
+    }
+
+    /// Adds one to the count of each posting's [code](Self::append_codes) in a column. The list must have those, unless they are
+    /// of keywords that it [can count](Self::can_count).
     pub fn count_codes(&self, numbers: Numbers<'a>, wanted: &Masks, counts: &mut [u32]) {
-        let codes = self.codes(numbers).expect("the list has these codes");
+        let Some(codes) = self.codes(numbers) else {
+            return self.each_value(numbers, wanted, |ordinal| counts[ordinal.map_or(0, |it| it as usize + 1)] += 1);
+        };
         if codes.are_sparse(wanted) {
             let mut few = Vec::new();
             codes.append(wanted, &mut few);

@@ -73,7 +73,7 @@ impl<'a> Facet<'a> {
     /// `None` unless the list has codes that tell the buckets.
     pub fn of(sieve: &Sieve<'a>, column: ColumnId, arithmetic: Option<(FieldKind, &Arithmetic)>) -> Option<Facet<'a>> {
         if let Some(keywords) = sieve.part.keywords(column) {
-            return sieve.has_codes_of(keywords.ordinals()).then_some(Facet::Keywords(keywords));
+            return sieve.can_count(keywords.ordinals()).then_some(Facet::Keywords(keywords));
         }
         let (kind, Arithmetic::Ranges(ranges)) = arithmetic? else { return None };
         let numbers = sieve.part.numbers(column).filter(|&it| !it.is_multi_valued() && sieve.has_codes_of(it))?;

@@ -139,7 +139,8 @@ impl<'a> Counters<'a> {
         }
         self.total.add(len as u64);
         let counts = self.in_place.as_mut()?;
-        Shortcut::FacetsByCodes.note_if(|| !counts.branches.is_empty());
+        let shortcut = if counts.part.is_memtable() { Shortcut::FacetsOfAMemtable } else { Shortcut::FacetsByCodes };
+        shortcut.note_if(|| !counts.branches.is_empty());
         Shortcut::SomeFacetsByRows.note_if(|| !counts.branches.is_empty() && !counts.by_rows.is_empty());
         counts.add(list, matches);
         let facets = counts.branches.iter().map(|branch| branch.facets.len()).sum();
