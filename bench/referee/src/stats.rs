@@ -82,7 +82,7 @@ impl Stats {
 
     pub fn summary(&self) -> Value {
         json!({"per_s": self.per_second(), "failed": self.failed(), "p50_ms": self.latency_ms(0.5),
-               "p99_ms": self.latency_ms(0.99), "gap_ms": self.longest_gap_ms()})
+               "p99_ms": self.latency_ms(0.99), "p999_ms": self.latency_ms(0.999), "gap_ms": self.longest_gap_ms()})
     }
 }
 
