@@ -117,6 +117,8 @@ shortcuts! {
     RankedAgain,
     /// A window waits for its probes as masks. See `can_defer`.
     Deferred,
+    /// Its filters wait too. All of its postings must then be marked as unfiltered.
+    FilteredAfterProbes,
     /// A list is fetched in place of probes. It speaks only for the seqs that were fetched.
     Fetched,
     /// Likewise, by an estimate and before any probe. It must have come whole, and not be scored.

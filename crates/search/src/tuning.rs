@@ -119,6 +119,8 @@ pub mod rounds {
     pub const FETCHED_PER_CANDIDATE: f64 = 4.0;
     /// A list of the pass's own group is probed, and not joined, for up to this part of a short list's postings.
     pub const SHORT_LIST_PER_JOIN: usize = 16;
+    /// A posting is probed for in so many lists in about the time that its row is read.
+    pub const PROBES_PER_ROW: usize = 2;
     /// A nominee takes as long as so many candidates that are only counted.
     pub const CANDIDATES_PER_NOMINEE: f64 = 8.0;
 }

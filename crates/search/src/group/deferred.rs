@@ -11,10 +11,10 @@ use super::positions::phrases_of;
 use super::prefilter::Prefiltered;
 use super::scan::Source;
 use super::verify::{Answers, Question};
-use super::window::{DriverList, Presence};
+use super::window::{DriverList, ListTest, Presence};
 use crate::phrase::PhraseList;
 use crate::shortcut::Shortcut;
-use crate::tuning::rounds::{FETCHED_PER_CANDIDATE, SHORT_LIST_PER_JOIN};
+use crate::tuning::rounds::{FETCHED_PER_CANDIDATE, PROBES_PER_ROW, SHORT_LIST_PER_JOIN};
 use epochal_model::{Error, Seq};
 use epochal_store::Masks;
 
@@ -101,6 +101,19 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.presence.tests.len() + 1 + phrases_of(self.pass).count()
             == self.pass.lists.len() + self.required_phrases().count()
             && self.pass.lists[self.driver].terms.len() == 1
+    }
+
+    /// Whether a list's filters would read a row for each posting, and a probe or two rule out most of them for less.
+    pub fn probes_before_rows(&self, DriverList { sieve, is_covering, .. }: &DriverList) -> bool {
+        let is_one_required_term = |test: &ListTest| test.is_required && self.pass.lists[test.place].terms.len() == 1;
+        !is_covering
+            && !sieve.has_codes()
+            && !sieve.postings.has_features()
+            && !sieve.has_signatures()
+            && !sieve.part.is_memtable()
+            && self.pass.lists.len() <= 1 + PROBES_PER_ROW
+            && self.presence.tests.iter().all(is_one_required_term)
+            && phrases_of(self.pass).next().is_none()
     }
 
     /// Each after its place among the tests.

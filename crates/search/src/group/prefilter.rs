@@ -4,6 +4,7 @@
 
 use super::window::{DriverList, ListTest, Presence, any_of};
 use crate::condition::{Condition, Predicate};
+use crate::shortcut::Shortcut;
 use epochal_model::ColumnId;
 use epochal_store::{Interval, Masks, Numbers, Part, Sieve, Verdict};
 use smallvec::SmallVec;
@@ -144,6 +145,17 @@ impl<'a> Prefilter<'a> {
     /// The other two, for those of the postings that are still possible.
     pub fn finish(&self, list: &DriverList<'a>, presence: &mut Presence, all: &mut Prefiltered) {
         self.narrow(self.places_in(Stage::Filters).chain(self.places_in(Stage::DearLists)), list, presence, all);
+    }
+
+    /// The same, but if some postings have to be probed for, the filters are left for those that then pass.
+    pub fn finish_after_probes(&self, list: &DriverList<'a>, presence: &mut Presence, all: &mut Prefiltered) {
+        if all.undecided.is_empty() || self.places_in(Stage::Filters).next().is_none() {
+            return self.finish(list, presence, all);
+        }
+        Shortcut::FilteredAfterProbes.note();
+        self.narrow(self.places_in(Stage::DearLists), list, presence, all);
+        all.unfiltered = all.matching.possible.clone();
+        all.matching.open = all.matching.possible.clone();
     }
 
     /// For postings that have passed it before, now that probes have told more of them.

@@ -220,7 +220,9 @@ impl<'a, P: Peers> Execution<'a, P> {
         let wanted = self.select(source, std::iter::once(taken..blocks.end));
         self.scans.tested += wanted.len() as f64;
         let mut prefiltered = self.begin(source, wanted);
-        source.prefilter.finish(&source.list, &mut self.presence, &mut prefiltered);
+        let finish =
+            if self.probes_before_rows(&source.list) { Prefilter::finish_after_probes } else { Prefilter::finish };
+        finish(&source.prefilter, &source.list, &mut self.presence, &mut prefiltered);
 
         let Verdict { possible, open } = &mut prefiltered.matching;
         let (possible_len, open_len) = (possible.len(), open.len());

@@ -88,6 +88,7 @@ fn fetched_lists_are_joined_exactly_under_edits_pins_and_splits() {
     for seed in super::seeds(2) {
         let (taken, excerpts) = check_joins(seed, 7, ClusterVersion::NEWEST);
         assert!(taken[&Shortcut::Fetched] >= 20 && excerpts >= 20, "{taken:?}, and {excerpts} excerpts");
+        assert!(taken.contains_key(&Shortcut::FilteredAfterProbes), "{taken:?}");
     }
 }
 
