@@ -134,6 +134,8 @@ pub mod guesses {
     pub const MIN_NOMINEES: usize = 32;
     /// So many counted matches wait for the first guess. More give a good one by themselves.
     pub const MAX_POSTPONED: usize = 4 << 10;
+    /// Beside a guess by bounds, their codes are read only if one posting in so many has been counted.
+    pub const MAX_POSTINGS_PER_SAMPLED: usize = 8;
     /// If blocks or superblocks have more than so many of the best postings each, their bounds tell little of the threshold.
     pub const MAX_BEST_PER_BOUND: f64 = 1.5;
     /// The bounds of blocks are sampled in at least so many superblocks, and in enough to find so many with some of the best.

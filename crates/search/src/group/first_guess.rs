@@ -17,8 +17,8 @@ use crate::condition::Condition;
 use crate::order::{NormalizedKey, Threshold};
 use crate::shortcut::Shortcut;
 use crate::tuning::guesses::{
-    GROWTH_AFTER_FAILURE, MAX_BEST_PER_BOUND, MAX_POSTPONED, SAMPLED_BEST_BLOCKS, SAMPLED_SUPERBLOCKS, SPARE_HITS,
-    STANDARD_DEVIATIONS, UNKNOWN_MATCH_RATE,
+    GROWTH_AFTER_FAILURE, MAX_BEST_PER_BOUND, MAX_POSTINGS_PER_SAMPLED, MAX_POSTPONED, SAMPLED_BEST_BLOCKS,
+    SAMPLED_SUPERBLOCKS, SPARE_HITS, STANDARD_DEVIATIONS, UNKNOWN_MATCH_RATE,
 };
 use crate::tuning::scan::LIVE_SHARE;
 use epochal_store::{BLOCK, Masks, SUPERBLOCK};
@@ -56,6 +56,10 @@ impl FirstGuess<'_> {
         }
     }
 
+    pub fn is_made(&self) -> bool {
+        self.key > NormalizedKey::MIN
+    }
+
     /// Is told the true threshold after all lists have been held against it. If it was too high, the next is lower.
     pub fn revise(&mut self, threshold: Threshold) {
         let blames_bounds = self.key > threshold.key.max(self.by_codes);
@@ -87,7 +91,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         let Some(postponed) = self.guesses.first.postponed.take() else { return };
         // Of a few, nearly all enter the page.
         let are_many = postponed.iter().map(|(_, matches)| matches.len()).sum::<usize>() > self.first_share();
-        let codes_of = |(list, matches): &(_, _)| if are_many { self.pruner.codes(list, matches) } else { Vec::new() };
+        // A small sample adds little to what the bounds have told.
+        let is_telling =
+            !self.guesses.first.is_made() || self.guesses.passed * MAX_POSTINGS_PER_SAMPLED >= self.guesses.postings;
+        let codes_of = |(list, matches): &(_, _)| {
+            if are_many && is_telling { self.pruner.codes(list, matches) } else { Vec::new() }
+        };
         let codes = Vec::from_iter(postponed.iter().map(codes_of));
         if let Some(key) = self.guess_by_codes(postponed.iter().map(|(list, _)| list).zip(&codes)) {
             Shortcut::GuessByCodes.note();

@@ -363,8 +363,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         let least = self.threshold(Purpose::Nominate).key.max(self.guesses.first.key);
         let mut share = if least > NormalizedKey::MIN { GROWTH * GROWTH } else { 1 };
         for (number, (_, place, own)) in lists.iter().cloned().enumerate() {
-            // The first may well leave the others nothing.
-            if number % SUPERBLOCK == 1 {
+            // The first may well leave the others nothing. After a first guess, few of the lines that this loads would be read.
+            if number % SUPERBLOCK == 1 && !self.guesses.first.is_made() {
                 let least = self.threshold(Purpose::Nominate);
                 let is_competitive =
                     |it: &&(Reverse<_>, usize, _)| it.0.0 >= least.least_key(reader.postings[it.1].0.seqs().end);
