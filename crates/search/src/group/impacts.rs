@@ -45,7 +45,9 @@ impl<'a> ScoreBounds<'a> {
         least: NormalizedKey,
         wanted: Masks,
     ) -> Sifted {
-        let needs_a_repeat = sieve.has_codes() && i64::from(self.too_long(least).0[0]) <= lengths.bounds().min;
+        let bar = Bar::new(least, lengths.bounds());
+        self.words[0].times = 1;
+        let needs_a_repeat = sieve.has_codes() && !self.reaches(&bar, bar.shortest);
         let Some(impacts) = needs_a_repeat.then(|| ListImpacts::new(self.snapshot, *sieve)).flatten() else {
             return Sifted { champions: Masks::NONE, untold: wanted };
         };
