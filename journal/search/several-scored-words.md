@@ -37,6 +37,15 @@ The bounds now know of those classes (`search/group/ties.rs`).
 **Keys.** A group whose low parts have up to 9 bits is unpacked by one shuffle and one product, and its unary part by three look-ups. It needs no more than SSSE3.
 The first version widened each key to 64 bits before it set its bit, and gained about 1% of a search. The gain came only once the keys stayed in 16 bits.
 
+**Other workloads,** at 2 million, side by side with the build before this round's work. The newer build also had other changes to passes. All answers were equal.
+
+| | `descriptions` | `many-tags` | `browsing` | `long-searches` | `shop`, twice |
+| --- | --: | --: | --: | --: | --: |
+| Change in the mean | −3% | −18% | −5% | −9% | +3%, −2% |
+
+The shop's searches with a boost by popularity were 9% slower both times. Each of their parts worked out the longest competitive text for seven frequencies, only to learn that
+champions were of no use. One bound now tells that first.
+
 ## Wrong guesses, and what was not built
 
 | | Why not |
