@@ -3,13 +3,22 @@
 //! A search runs a little of the code on each of many pages, and a virtual machine is slow to look a page up. See
 //! journal/request-path/the-way-of-a-search.md.
 
-use std::{fs, io, ops::Range};
+use epochal_platform::huge_pages;
+use std::{fs, io, ops::Range, time::Duration};
+
+/// The heap may get huge pages too while the code is mapped, so a node that wants none first lets its heap grow.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// The pages stay those of the program's file, so all nodes of a machine share them. Not every kernel and file system can do it. Blocks.
 pub fn make_huge() {
+    if !huge_pages::are_allowed() {
+        std::thread::sleep(SETTLING_TIME);
+    }
     // A program that has just been installed has dirty pages, which the kernel would not gather.
     let synced = fs::File::open("/proc/self/exe").and_then(|program| program.sync_data());
-    if let Err(error) = synced.and_then(|()| find_code()).and_then(collapse) {
+    if let Err(error) =
+        synced.and_then(|()| find_code()).and_then(|code| huge_pages::for_the_program(|| collapse(code)))
+    {
         tracing::debug!(%error, "the program's code stays in small pages");
     }
 }

@@ -56,7 +56,7 @@ impl From<Memory> for String {
     }
 }
 
-/// Turns huge pages off for good in a small node. Call it before [`keep_freed_pages`].
+/// Turns huge pages off for good in a small node, except for its code. Call it before [`keep_freed_pages`].
 ///
 /// Such a node would give them up in its first surge anyway, but only after clearing them had taken a quarter of its
 /// cores' time, just when requests were waiting.
