@@ -71,6 +71,12 @@ impl Step {
             || matches!(&self.0, Request::Spell(it) if !it.typos.is_empty())
     }
 
+    /// Whether it only looks a few terms up in the dictionary, which takes less time than handing it to another thread.
+    pub fn is_a_look_up(&self) -> bool {
+        const FEW_TERMS: usize = 8;
+        matches!(&self.0, Request::Measure { fields, .. } if fields.len() + self.0.terms().count() <= FEW_TERMS)
+    }
+
     /// Whether it may take long, and wait for steps of its own. Any other step is brief, and waits for nothing.
     pub fn is_pass(&self) -> bool {
         self.0.pass().is_some()

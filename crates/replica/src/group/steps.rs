@@ -166,7 +166,12 @@ impl Running<'_> {
             self.state.lock().end(Phase::Epoch);
         }
         replica.ready()?;
-        self.resume(replica.host.spread()).await;
+        let spread = async {
+            if !request.step.is_a_look_up() {
+                replica.host.spread().await;
+            }
+        };
+        self.resume(spread).await;
         let snapshot = replica.snapshot(request.index, request.epoch).await?;
 
         let mut step = pin!(epochal_search::answer(&snapshot, request.group, &request.step, self));
