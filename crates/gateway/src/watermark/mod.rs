@@ -28,7 +28,7 @@ use outliving::Outliving;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::identity;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
@@ -521,8 +521,9 @@ impl Watermarks {
         let mut highest = Epoch(0);
         let mut told = [None::<Tenures>; 3];
         // Many reads share the cost of a third call, and are spared waiting for the slowest member. A waiter could not tell a slow
-        // member from an epoch that is still under way.
-        let is_shared = asker == Asker::Waiter || self.waves.are_full() || self.speculates();
+        // member from an epoch that is still under way. Within one machine, what slows a member is the very CPU that the call takes.
+        let is_worth_it = self.waves.are_full() && self.crosses_network.load(Relaxed);
+        let is_shared = asker == Asker::Waiter || is_worth_it || self.speculates();
         let mut to_ask = if is_shared { members.len() } else { needed };
         loop {
             let request = self.request(highest, least, asker);
