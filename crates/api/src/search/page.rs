@@ -14,7 +14,7 @@ use epochal_dsl::failure::Result;
 use epochal_dsl::meter::Meter;
 use epochal_dsl::query::Parts;
 use epochal_dsl::sort::{self, Order};
-use epochal_model::{Found, Query, Search, SourceFilter};
+use epochal_model::{Found, Query, Search, SourceFilter, Total};
 use futures::future::{BoxFuture, FutureExt};
 
 /// A page that has been planned.
@@ -79,6 +79,7 @@ impl<'a> Page<'a> {
             found.max_score = found.hits.first().map(rescore::score_of);
         } else if (body.track_scores || is_led_by_score)
             && found.max_score.is_none()
+            && (search.count_up_to == 0 || found.total != Total::Exactly(0))
             && (may_be_past_the_end || body.track_scores && !found.hits.is_empty())
         {
             // The best match need not be on a page that is empty, or is sorted by something else.

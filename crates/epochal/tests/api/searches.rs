@@ -249,6 +249,25 @@ fn further_searches_are_limited_and_a_value_with_many_hits_takes_few() {
 }
 
 #[test]
+fn a_page_past_the_end_has_the_best_score_and_seeks_none_if_nothing_matches() {
+    let server = Server::start();
+    let client = server.client();
+    client.post_lines("/shop/_bulk", [json!({"index": {}}), json!({"title": "oak"})]).ok();
+    let search = |word: &str, from: u32, counts: Value| {
+        let query = json!({"match": {"title": word}});
+        let body = json!({"query": query, "from": from, "track_total_hits": counts, "profile": true});
+        let answer = client.post("/shop/_search", body).ok();
+        (answer["hits"]["max_score"].as_f64(), answer["profile"]["steps"].as_u64())
+    };
+    let best = search("oak", 0, json!(true)).0;
+    assert!(best.is_some());
+    for counts in [json!(true), json!(false), json!(0), json!(1)] {
+        assert_eq!((search("oak", 10, counts.clone()).0, search("ash", 10, counts).0), (best, None));
+    }
+    assert_eq!(search("ash", 10, json!(true)), search("ash", 0, json!(true)));
+}
+
+#[test]
 fn a_buckets_top_hits_are_right_whether_or_not_they_are_among_the_best_of_all_matches() {
     let server = Server::start();
     let client = server.client();
