@@ -31,7 +31,8 @@ pub fn check(headers: &HeaderMap, is_read: bool) -> Result<()> {
             Refused::Always => true,
             Refused::InWrites => !is_read || value == "*",
         };
-        if headers.get_all(*name).iter().any(is_refused) {
+        // A request has few headers, whose lengths are compared sooner than a name is parsed and hashed.
+        if headers.iter().any(|(given, value)| given.as_str().eq_ignore_ascii_case(name) && is_refused(value)) {
             return Err(Failure::illegal(format!("the header [{name}] is not supported; {cure}")));
         }
     }

@@ -102,13 +102,15 @@ impl AsyncRead for Dated<'_> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Dated { half, dates, next_look, is_idle } = self.get_mut();
         let (socket, mut state) = (half.as_ref().as_raw_fd(), dates.0.lock());
-        state.is_behind |= state.drained.elapsed() > NEGLECT && is_backed_up(socket);
+        let began = Instant::now();
+        state.is_behind |= began - state.drained > NEGLECT && is_backed_up(socket);
         let read = Pin::new(half).poll_read(cx, buffer);
         state.is_awaited = read.is_pending();
         let mut drained = None;
         if read.is_ready() {
             (state.of_last_read, *is_idle) = (state.drained, false);
-            drained = time_if_drained(socket);
+            // A read that has not filled its buffer has emptied the socket.
+            drained = if buffer.remaining() > 0 { Some(began) } else { time_if_drained(socket) };
         }
         while read.is_pending() && next_look.as_mut().poll(cx).is_ready() {
             drained = time_if_drained(socket);

@@ -27,7 +27,7 @@ use epochal_platform::tls::{Ticket, Tls};
 use epochal_platform::{has_hung_up, is_backed_up, since_arrival, since_sending};
 use epochal_snapshots::{Settings, Snapshots};
 use futures::future::{BoxFuture, FutureExt};
-use hyper::header::{CONNECTION, EXPECT, HeaderValue};
+use hyper::header::{CONNECTION, EXPECT, HeaderName, HeaderValue};
 use hyper::{Method, body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::future::{pending, poll_fn};
@@ -48,6 +48,11 @@ const MAX_JAM: Duration = Duration::from_secs(6);
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A list in a URL, such as of fields to sort by, can take this many times its length once it is split.
 const URL_EXPANSION: usize = 40;
+
+// A name that is given as a string would be checked and put in lower case for each request.
+static CLUSTER: HeaderName = HeaderName::from_static(CLUSTER_HEADER);
+static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static OPAQUE_ID: HeaderName = HeaderName::from_static("x-opaque-id");
 
 /// Whom a gateway answers.
 pub enum Access {
@@ -310,8 +315,8 @@ impl Server {
         // JavaScript's client would try to inflate the body that a HEAD's answer lacks.
         let may_compress = request.method() != Method::HEAD && accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
-        let has_key = request.headers().contains_key("idempotency-key");
-        let opaque_id = request.headers().get("x-opaque-id").cloned();
+        let has_key = request.headers().contains_key(&IDEMPOTENCY_KEY);
+        let opaque_id = request.headers().get(&OPAQUE_ID).cloned();
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let work = work(request.method(), request.uri().path());
@@ -359,7 +364,7 @@ impl Server {
             pin.hand_out();
         }
         warnings.write_to(response.headers_mut());
-        opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert("x-opaque-id", id));
+        opaque_id.into_iter().for_each(|id| _ = response.headers_mut().insert(&OPAQUE_ID, id));
         // On a new connection, its next request will not be taken for an old one, nor for the body of this.
         if !visit.may_stay_open()
             || self.drain.is_draining()
@@ -437,7 +442,7 @@ impl Server {
         let unlimited = (body.len() > Quota::Body.of(self.gateway.memory())).then(Account::unlimited);
         let account = unlimited.as_ref().unwrap_or(account);
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
-        let keyed = head.headers.contains_key("idempotency-key").then(|| self.gateway.for_request(sent.elapsed()));
+        let keyed = head.headers.contains_key(&IDEMPOTENCY_KEY).then(|| self.gateway.for_request(sent.elapsed()));
         let gateway = keyed.as_ref().unwrap_or(&self.gateway);
         let limits = added.as_ref().and_then(AddedKey::limits);
         let limited = limits.map(|key| gateway.limited_to(key, epochal_api::sight::compile_filter_of_key));
@@ -485,7 +490,7 @@ impl Server {
 
     /// An address says nothing of who has it now.
     fn check_cluster(&self, head: &Parts) -> Result<()> {
-        let Some(meant) = head.headers.get(CLUSTER_HEADER) else { return Ok(()) };
+        let Some(meant) = head.headers.get(&CLUSTER) else { return Ok(()) };
         match self.gateway.cluster().map(cluster_uuid) {
             Some(own) if *meant != own => {
                 let reason = format!("this gateway is of another cluster: {own}, and not {meant:?}");
