@@ -214,6 +214,31 @@ proptest! {
     }
 
     #[test]
+    fn a_few_plain_names_keep_just_what_the_general_filter_keeps(
+        members in vec((r"[ab]{0,2}(\.|\\u002e|\\u0061)?[ab]?", written_object(), r#"-?[1-9][0-9]{0,18}(\.5e3)?|true|null|"[a\],}]{0,20}(\\")?"|\["[a\]]{0,3}"\]|"#, "[ \n]{0,2}"), 0..6),
+        includes in vec("[ab]{0,2}", 1..4),
+    ) {
+        let member = |(key, (_, object), value, space): &(String, (Value, Vec<u8>), String, String)| {
+            let value = if value.is_empty() { str::from_utf8(object).unwrap() } else { value };
+            (format!(r#"{space}"{key}"{space}:{space}{value}{space}"#), format!(r#""{key}":{}"#, value.trim_ascii()))
+        };
+        let (written, kept): (Vec<String>, Vec<String>) = members.iter().map(member).unzip();
+        let text = format!("{{{}}}", written.join(","));
+        let project = |excludes| {
+            let mut out = Vec::new();
+            Projection::new(&SourceFilter::Paths { includes: includes.clone(), excludes }).apply(text.as_bytes(), &mut out);
+            String::from_utf8(out).unwrap()
+        };
+        let is_named = |key: &str| {
+            let key: String = serde_json::from_str(&format!(r#""{key}""#)).unwrap();
+            includes.iter().any(|name| key.split('.').next() == Some(name))
+        };
+        let expected = members.iter().zip(kept).filter_map(|((key, ..), kept)| is_named(key).then_some(kept));
+        prop_assert_eq!(project(Vec::new()), format!("{{{}}}", Vec::from_iter(expected).join(",")));
+        prop_assert_eq!(project(Vec::new()), project(vec!["absent".into()]));
+    }
+
+    #[test]
     fn damaged_text_is_accepted_only_if_it_is_still_json(
         (_, mut text) in written_object(),
         damage in vec((any::<Index>(), 0..2_usize, proptest::option::of(select(&b"{}[]\",:\\u0e-. \t\x01\xff"[..]))), 1..3),

@@ -10,7 +10,7 @@ use epochal_model::{Error, ErrorKind};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use std::{borrow::Cow, hash::BuildHasher, ops::Range};
-use string::{plain_elements, plain_prefix, short_literal, unescape, unescape_lossy};
+use string::{bare_value, plain_elements, plain_prefix, short_literal, unescape, unescape_lossy};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -199,19 +199,20 @@ impl<'a> Cursor<'a> {
     }
 
     /// Like [`skip`](Self::skip), but it may not notice if the text is broken. That lets it pass a list of plain strings at once.
-    #[inline]
+    #[inline(always)]
     pub fn skip_stored(&mut self) -> Result<&'a str, Error> {
-        if let [b'[', inside @ ..] = self.rest()
-            && let Some(end) = memchr::memchr3(b']', b'[', b'\\', inside)
-            && inside[end] == b']'
-            && memchr::memchr_iter(b'"', &inside[..end]).count().is_multiple_of(2)
-        {
-            let array = &self.text[self.at..][..end + 2];
-            self.at += array.len();
-            self.skip_space();
-            return Ok(array);
-        }
-        self.skip()
+        let len = match self.rest() {
+            [b'"', inside @ ..] => {
+                Some(plain_prefix(inside)).filter(|&len| inside.get(len) == Some(&b'"')).map(|len| len + 2)
+            }
+            [b'[', inside @ ..] => plain_list(inside).map(|len| len + 2),
+            [b'{', ..] => None,
+            rest => rest.first_chunk().and_then(bare_value),
+        };
+        let Some(value) = len.and_then(|len| self.text.get(self.at..self.at + len)) else { return self.skip() };
+        self.at += value.len();
+        self.skip_space();
+        Ok(value)
     }
 
     /// Where the value is that was read since `start`, if it is a string or an array. Other spans are empty.
@@ -352,6 +353,12 @@ impl<'a> Cursor<'a> {
             None => malformed(&format!("expected {what} but the text ends"), self.at),
         }
     }
+}
+
+/// From just inside an array, the bytes before its end, unless there is another bracket or an escape among them.
+fn plain_list(inside: &[u8]) -> Option<usize> {
+    let end = memchr::memchr3(b']', b'[', b'\\', inside)?;
+    (inside[end] == b']' && memchr::memchr_iter(b'"', &inside[..end]).count().is_multiple_of(2)).then_some(end)
 }
 
 #[cold]

@@ -80,6 +80,16 @@ pub(super) fn plain_prefix(bytes: &[u8]) -> usize {
     blocks.len() * BLOCK + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
 }
 
+/// If a block begins with a number, `true`, `false` or `null`, and has the byte after that, the length of that value.
+#[inline(always)]
+pub(super) fn bare_value(block: &[u8; BLOCK]) -> Option<usize> {
+    let block = u8x16::from(*block);
+    let is_space = block.min(u8x16::splat(b' ')).simd_eq(block);
+    let closes = (block | u8x16::splat(b'}' ^ b']')).simd_eq(u8x16::splat(b'}'));
+    let ends = (is_space | closes | block.simd_eq(u8x16::splat(b','))).to_bitmask();
+    (ends != 0).then_some(ends.trailing_zeros() as usize)
+}
+
 /// If a block begins with a literal of plain bytes and a comma, the number of those bytes.
 #[inline(always)]
 pub(super) fn short_literal(block: &[u8; BLOCK]) -> Option<usize> {

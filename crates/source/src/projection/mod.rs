@@ -6,7 +6,7 @@ mod patterns;
 use crate::json::{Cursor, Shape, write_key};
 use epochal_model::{Error, Schema, SourceFilter};
 pub use left_out::fields_left_out;
-use patterns::{Patterns, Place, Verdict};
+use patterns::{FEW_PATTERNS, Patterns, Place, Verdict};
 
 /// Leaves of a document's source only what its mapping's `_source` lets clients see.
 #[inline]
@@ -36,6 +36,8 @@ struct Filter<'a> {
     excludes: Patterns<'a>,
     /// Whether the excludes also take a key for the [field that it names](crate::field_name).
     excludes_fields: bool,
+    /// Set if it only names a few members of the source itself, as most filters do.
+    names: Option<&'a [String]>,
 }
 
 impl Filter<'_> {
@@ -67,6 +69,7 @@ impl<'a> Projection<'a> {
                 includes: Patterns::new(includes),
                 excludes: Patterns::new(excludes),
                 excludes_fields,
+                names: Some(&includes[..]).filter(|names| excludes.is_empty() && are_few_and_plain(names)),
             }),
         })
     }
@@ -104,9 +107,11 @@ impl<'a> Projection<'a> {
             Plan::All => out.extend_from_slice(source),
             Plan::Nothing => {}
             Plan::Paths(filter) => {
-                let paths = filter.root();
                 let start = out.len();
-                let copied = Cursor::at_object(source).and_then(|mut cursor| paths.object(&mut cursor, out));
+                let copied = Cursor::at_object(source).and_then(|mut cursor| match filter.names {
+                    Some(names) => copy_members(names, &mut cursor, out),
+                    None => filter.root().object(&mut cursor, out).map(drop),
+                });
                 // Sources are checked before they are stored. Even so, never hand out half an object.
                 if copied.is_err() {
                     out.truncate(start);
@@ -115,6 +120,31 @@ impl<'a> Projection<'a> {
             }
         }
     }
+}
+
+fn are_few_and_plain(names: &[String]) -> bool {
+    (1..=FEW_PATTERNS).contains(&names.len())
+        && names.iter().all(|name| !name.bytes().any(|byte| matches!(byte, b'.' | b'*')))
+}
+
+/// Copies the members that have one of some plain names, or a dotted key that passes through one.
+fn copy_members(names: &[String], cursor: &mut Cursor, out: &mut Vec<u8>) -> Result<(), Error> {
+    out.push(b'{');
+    cursor.object(|cursor, key| {
+        let (value, path) = (cursor.skip_stored()?, key.decode());
+        let path = path.as_bytes();
+        let is_named = |name: &String| {
+            path.get(name.len()).map_or(path.len() == name.len(), |&next| next == b'.')
+                && name.bytes().zip(path).all(|(a, &b)| a == b)
+        };
+        if names.iter().any(is_named) {
+            write_key(out, key);
+            out.extend_from_slice(value.as_bytes());
+        }
+        Ok(())
+    })?;
+    out.push(b'}');
+    Ok(())
 }
 
 /// The patterns that are still to be matched inside some value.

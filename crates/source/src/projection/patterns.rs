@@ -6,7 +6,7 @@
 use smallvec::SmallVec;
 
 /// So many are sooner compared with a key one by one than searched.
-const FEW_PATTERNS: usize = 16;
+pub const FEW_PATTERNS: usize = 16;
 
 /// A bit for each place in the patterns that have stars.
 type States = SmallVec<[u64; 1]>;
