@@ -49,7 +49,14 @@ At 10 million, side by side, 638 facets went from 689 to 653 µs, and those of o
 None of these changes touches a format, an edit or a merge. At 2 million listings, the tree with them and with live masks and impacts ran once beside the tree before, with equal answers.
 A search of `many-tags` went from 255 to 239 µs, of `browsing` from 391 to 361, of `descriptions` from 231 to 233, and of a shop from 2,228 to 2,279. The shop's filtered facets went from 642 to 589.
 
+## All together
+
+0.10 ran beside a tree with all of this, and with live masks, impacts and the first join of topic tags. Facets went from 5,575 to 3,416 µs, those of any word from 38,206 to 19,214, and those of one word from 10,908 to 6,249.
+Facets of all words went from 900 to 975, and those in a category from 1,805 to 1,815. The p99 of all searches went from 13.6 to 10.7 ms. The later build ran under a profiler.
+
 ## Not built
+
+All but the last were judged on paper.
 
 | Design | Why |
 | --- | --- |
@@ -61,8 +68,8 @@ A search of `many-tags` went from 255 to 239 µs, of `browsing` from 391 to 361,
 
 ## What stands in the way
 
-- **A list's first count** reads nearly all of the live bitmap, 50 MB, whatever its length. So a word of half a million postings takes 7 ms once, and 1 ms later. A run of `search_cost` is mostly such first counts:
+- **A list's first count** reads nearly all of the live bitmap, 50 MB, whatever its length. So a word of half a million postings takes 7 ms the first time. A run of `search_cost` is mostly such first counts:
   they are 28% of a facet without prices, and with the first look-ups in copies 45% of one in a category. With `--served 60000`, facets took 2,863 µs in place of 3,564, side by side,
   and those over 6.4 ms were 0.45% of all searches in place of about 0.9%. That warms no tally.
-- **A filter on prices** takes 1.3 to 1.5 ns a posting, and about 200 ns for each row of an edge, which is 20 to 50 ms for the longest lists. Reading their three bytes with checksums takes 0.3 ns.
+- **A filter on prices** takes 1.3 to 1.5 ns a posting, and about 200 ns for each row of an edge, which is 20 to 50 ms for the longest lists. Reading their three bytes with checksums would take 0.3 ns, by the loop in C.
   No part is over 15%: packing, testing, verifying, counting and rows.
