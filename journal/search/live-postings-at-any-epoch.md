@@ -1,6 +1,6 @@
 # Live postings at any recent epoch
 
-> **In short.** A long list's masks of live postings now serve searches at earlier epochs too. At 10 million listings no gain could be measured. Feeds that name deaths by term were not built.
+> **In short.** A long list's masks of live postings now serve searches at earlier epochs too. At 10 million listings no gain could be measured. Feeds that name deaths by term were not built then, but [later](deaths-by-term.md).
 
 **The problem.** At [400 million listings](measuring-at-true-size.md), facets were 28% of the CPU, and the dearest took 10 ns a posting, where [2 to 3 are possible](counting-by-places.md) with masks at hand.
 The masks served only the epoch that they had last been brought up to. A facet on a common word lasts several epochs, so a later one took them away from it.
