@@ -44,7 +44,14 @@ The first version widened each key to 64 bits before it set its bit, and gained 
 | Change in the mean | −3% | −18% | −5% | −9% | +3%, −2% |
 
 The shop's searches with a boost by popularity were 9% slower both times. Each of their parts worked out the longest competitive text for seven frequencies, only to learn that
-champions were of no use. One bound now tells that first.
+champions were of no use. One bound now tells that first, and in one more run they were 5% faster than before, and the whole shop 3%.
+
+**All together,** with the round's other changes so far, against a run of 0.10 at another time. These are µs, without topic tags.
+
+| | One word | All words | Any word | All three | Their p99 |
+| --- | --: | --: | --: | --: | --: |
+| 0.10 | 2,036 | 821 | 2,732 | 1,230 | 8,068 |
+| Now | 842 | 676 | 1,873 | 791 | 3,474 |
 
 ## Wrong guesses, and what was not built
 
