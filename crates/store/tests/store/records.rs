@@ -1,4 +1,4 @@
-//! A short covering list has its records tested in a row.
+//! The records of short covering lists: how they are written, and how they are tested in a row.
 
 use super::merging::{INDEX, OPTIONS, apply};
 use epochal_model::{ColumnId, FieldId, Seq, Term};
@@ -55,6 +55,68 @@ fn a_range_gives_the_postings_whose_values_are_in_it() {
                 covered += u32::from(sieve.postings.covers(numbers) && !sieve.has_codes());
             }
             assert!(covered > 100, "only {covered} were of records");
+        });
+    }
+}
+
+/// Their rows are read together, whatever their lists, and in a sweep segment by segment. Shrunken limits would make every list long.
+#[test]
+fn short_lists_have_their_rows_values_after_flushes_and_after_a_sweep() {
+    const SEGMENTS: Seq = 5;
+    const TERMS: Seq = 900;
+    let (term, id) = (|number: Seq| Term::new(FieldId(0), &number.to_be_bytes()), |at| ColumnId((5 + at) as _));
+    let number_of = |seq: Seq| Rng::with_seed(seq).u64(..TERMS).pow(2) / TERMS;
+    let is_dead = |seq: Seq| seq % 7 == 3 && seq < (SEGMENTS - 1) * ROWS;
+    // Each segment has bounds and divisors of its own, and the second lacks a column.
+    let value_of =
+        |seed: u64, seq: Seq, at| value(seed + seq / ROWS * 3, seq, at).filter(|_| (seq / ROWS, at) != (1, 2));
+    let check = move |store: &Store, seed, parts: usize| {
+        let (snapshot, mut covered) = (store.snapshot(INDEX, store.checkpoint()).unwrap(), 0);
+        let mut living = Vec::new();
+        for number in 0..TERMS {
+            let term = term(number);
+            let lists = snapshot.postings(term.as_bytes()).filter_map(|(part, postings)| Some((part, postings?)));
+            assert!(lists.enumerate().all(|(place, (part, postings))| {
+                let (wanted, sieve, mut seqs) =
+                    (Masks::at(0..postings.len()), Sieve::new(part, postings, None), Vec::new());
+                sieve.append_seqs(&wanted, &mut seqs);
+                for (at, numbers) in (0..COLUMNS).filter_map(|at| Some((at, part.numbers(id(at))?))) {
+                    let mut values = Vec::new();
+                    sieve.append_values(numbers, &wanted, &mut values);
+                    assert_eq!(values, Vec::from_iter(seqs.iter().map(|&seq| value_of(seed, seq, at))));
+                    covered += u32::from(sieve.postings.covers(numbers) && !sieve.has_codes());
+                }
+                assert!(seqs.iter().all(|&seq| number_of(seq) == number && !(parts == 1 && is_dead(seq))));
+                living.extend(seqs.into_iter().filter(|&seq| !is_dead(seq)));
+                place < parts
+            }));
+        }
+        living.sort_unstable();
+        assert!(living.into_iter().eq((0..SEGMENTS * ROWS).filter(|&seq| !is_dead(seq))));
+        assert!(covered > 500, "only {covered} were of records");
+    };
+    for seed in 0..6 {
+        World::run(seed, async move |world| {
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), Options { memtable_bytes: 64 << 20, ..OPTIONS }).await.unwrap();
+            let jobs = ByHand::new(store.clone(), 0);
+            for first in (0..SEGMENTS).map(|segment| segment * ROWS) {
+                let mut changes = ChangeWriter::default();
+                for seq in first..first + ROWS {
+                    changes.row(seq);
+                    changes.term(term(number_of(seq)).as_bytes(), 1);
+                    changes.attach(term(number_of(seq)).as_bytes(), b"odd");
+                    (0..COLUMNS)
+                        .for_each(|at| value_of(seed, seq, at).into_iter().for_each(|it| changes.number(id(at), it)));
+                }
+                (first.saturating_sub(ROWS)..first).filter(|&seq| is_dead(seq)).for_each(|seq| changes.kill(seq));
+                apply(&store, 1, false, changes);
+                (0..2).for_each(|_| apply(&store, 100, false, ChangeWriter::default()));
+                while jobs.flush().unwrap() {}
+            }
+            check(&store, seed, SEGMENTS as usize);
+            jobs.sweeps(1).into_iter().for_each(|sweep| sweep().unwrap());
+            check(&store, seed, 1);
         });
     }
 }
