@@ -1,7 +1,7 @@
 # Cheaper short lists and feeds, and what is left of an edit
 
 > **In short.** A group's side of an edit fell by 11% with four groups, chiefly in merges, and striping smaller feeds saves about 2 µs with thirteen.
-> **The aim was 29% of the whole edit, and is missed.** On real nodes, beside the same release's [feeds that name the dead](../../docs/internals/storage.md), no gain could be told from the noise.
+> **The aim was 29% of the whole edit, and is missed.** On real nodes, beside the same release's [feeds that name the dead](../search/deaths-by-term.md), no gain could be told from the noise.
 > A sweep of large lean lists gained nothing. An epoch that brings a group nothing is no cheaper, but no busy cluster has one.
 
 **The problem.** At 400 million listings, 60,000 edits a second take 31 cores, and the budget is 22. On one machine they take a third of the cores that searches need.
@@ -15,10 +15,10 @@ These are shares of the nodes' samples, with the kernel's, from one profile each
 | | Twelve nodes, 9,000 edits a second | Three nodes, one partition, 15,000 |
 | --- | --: | --: |
 | Partitions apply | 19 | 22 |
-| Groups apply | 9 | 10 |
+| Groups apply | 10 | 10 |
 | Flushes | 10 | 16 |
 | Merges | 7 | 28 |
-| Calls, wake-ups, logs, scrubs, HTTP and the gateway | 55 | 24 |
+| Calls, wake-ups, logs, scrubs, HTTP and the gateway | 54 | 24 |
 
 The second has a million listings, and each of its partitions has a node's share of the peak. No function has over 4% in the first.
 
@@ -35,7 +35,7 @@ Most lists have a posting or two. Each paid for finding its columns in each of i
 | A loaded version, before | 3.6, 3.7 | 9.9, 9.7 | 1.9, 2.0 | 15.5, 15.4 |
 | After | 3.6, 3.7 | 9.3, 9.3 | 1.9, 1.9 | 14.9, 14.9 |
 
-Each one's gain is that of its functions in those profiles, as a mean over loaded and edited versions. None changes a format, or what a search reads. A job holds some 100 KB more.
+Each one's gain is that of its functions in those profiles, as a mean over loaded and edited versions. None changes a format, or what a search reads. By reckoning, a job holds under 200 KB more.
 
 | Change | µs before | After |
 | --- | --: | --: |
@@ -43,9 +43,11 @@ Each one's gain is that of its functions in those profiles, as a mean over loade
 | A sweep asks which postings are alive in flat loops, over a table of its segments. | 1.16 | 0.83 |
 | Up to 32 features are sorted by counting each one's rank, and up to 256 by merging such runs. The figure includes the feeds' sorts. | 2.1 | 1.9 |
 
+A bug that put these records in the wrong order passed the tests of sweeps, whose shrunken limits make every list long. `store/tests/store/records.rs` now sweeps short lists too, and catches it.
+
 **Feeds are striped from 1,024 mentions on,** in cluster version 11. [The bound had been 2,048](striped-feeds.md), and the peak's feeds for 13 groups fall just short of that, once an epoch is cut into chunks.
 In `edit_cost 100000 600000 --groups 13 --editing 3400`, writing, reading and regrouping the terms went from 4.6 to 2.2 µs for each write, in one pair of runs. That was with a bound of 256, which should stripe few more of those feeds.
-It costs about 135 bytes of feeds for an edit. The test of counts has smaller feeds, and there the bytes between nodes grew by 2.7%. With a bound of 512 they grew by 16%.
+It costs about 135 bytes of feeds for an edit, once the terms of the dead are reckoned out. The test of counts has smaller feeds, and there the bytes between nodes grew by 2.7%. With a bound of 512 they grew by 16%.
 Four groups at the peak had striped feeds already.
 
 Three smaller changes are each under 0.2 µs by the profile, and were not timed apart. The search for `_doc_count` is prepared once, a small source is copied from a memtable without counting a reference, and a feed's columns are read a word at a time.
@@ -81,7 +83,7 @@ and the proof before a poison epoch would need another bound. Before changing th
 | --- | --: | --: | --: | --: | --: | --: |
 | Records that are empty, % | 44 | 20 | 10 | 2.4 | 0.0 | 0.0 |
 
-An edit that changes the length of a field changes its total in every group. So from about 150 edits a second on, no record is empty, and 1,000 nodes have thirty times that at their capacity. **It was not built.**
+An edit that changes the length of a field changes its total in every group. So from about 200 edits a second on, hardly any record is empty, and 1,000 nodes have forty times that at their capacity. **It was not built.**
 Even without the totals, an epoch of 300 edits would bring each of 240 groups some 40 rows.
 
 What sets that capacity is the cost of a record that is small. Among 135 nodes with 400 edits a second, on a real disk and without relays, the term nodes' samples were these:

@@ -29,7 +29,7 @@ Shares are of that program's samples, loading included. They cannot be compared 
 find every repeat, but would need a secret hash against chosen collisions, and a branch for each probe. The cache has one slot for each hash, so a collision only repeats a term, and replicas agree on the bytes.
 
 Small feeds stay sorted. With all of them striped, the test of counts had 4,276 bytes between the nodes for each edit, against 3,499. So the layout is used from 2,048 mentions on, which
-twelve nodes reach at some 16,000 edits a second, and many groups seldom do. That number was reasoned and not tuned.
+twelve nodes reach at some 16,000 edits a second, and many groups seldom do. That number was reasoned and not tuned, and [has since been halved](cheaper-short-lists.md).
 
 Another price is that a reader can no longer check that each term comes once and in its place. It relies on the checksum that two replicas of the partition have agreed on.
 
