@@ -707,6 +707,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R15: Behind the balancer, a search outlived its client](v11-r15-the-balancer-kept-a-search.md)
 - [A compressed bulk got a 429 for ever](v11-t-a-compressed-bulk-got-a-429-for-ever.md)
 - [A planned restart cut off the answer to a large bulk](v11-t-a-restart-cuts-off-a-large-answer.md)
+- [A drain cut off a client that was reading steadily](v11-t-a-drain-cut-off-a-steady-reader.md)
 - [A steady upload used up its default timeout](v11-t-a-slow-upload-used-up-its-timeout.md)
 - [A document that was too large got a 429 for ever](v11-t-an-oversized-document-was-retried-for-ever.md)
 - [Hibernate Search rejected the index that it had made](v11-t-hibernate-rejected-its-own-index.md)

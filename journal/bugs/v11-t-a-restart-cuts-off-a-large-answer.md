@@ -7,7 +7,7 @@ A client on a link of 100 Mbit/s got a third of it and a lost connection. OpenSe
 
 **The cause.** The drain gave every connection ten seconds, whatever the size of its answer. Besides, an answer was neither filtered nor compressed once its deadline had passed, and the drain had brought that forward.
 
-**The fix.** A connection that has brought a write has until 25 s after the signal, and then for as long as the kernel has sent it something in the last 5 s, up to five minutes in all. The answer to a write is filtered and compressed within its own `timeout`.
+**The fix.** A connection that has brought a write has until 25 s after the signal, and then for as long as the kernel has sent it something in the last 5 s ([later 30](v11-t-a-drain-cut-off-a-steady-reader.md)), up to five minutes in all. The answer to a write is filtered and compressed within its own `timeout`.
 `epochal cluster restart`, the unit and the chart had the same mistake, and killed the node after 30 or 35 s. They now wait.
 
 **What was considered.** No fixed time is right, since the link's speed is not known beforehand. A short 500 in place of the long answer would be true, but would hide which items were stored.

@@ -6,6 +6,7 @@
 //!
 //! The answer to a bulk can take minutes to send, so the gateway stays for as long as the client of a write goes on reading.
 
+use crate::write_timeout;
 use epochal_api::reply::Reply;
 use epochal_gateway::Gateway;
 use parking_lot::Mutex;
@@ -31,9 +32,8 @@ const MAX_PROBERS: usize = 256;
 const TIME_TO_WORK: Duration = Duration::from_secs(7);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(9);
 const MAX_FINISHING: Duration = Duration::from_secs(10);
-/// The answer to a write has so long from the beginning of the drain, and more unless its client takes none of it for a `STALL`.
+/// The answer to a write has so long from the beginning of the drain, and more while any other gateway would wait for its client.
 const USUAL_DRAIN: Duration = MAX_NOTICE.saturating_add(MAX_FINISHING);
-const STALL: Duration = Duration::from_secs(5);
 /// No drain takes longer. Whoever kills a node that is slow to stop must allow for this.
 pub const LONGEST_DRAIN: Duration = Duration::from_secs(300);
 
@@ -105,7 +105,7 @@ impl Drain {
         sleep(MAX_FINISHING).await;
         if let Some(&began) = self.0.began.get().filter(|_| has_write()) {
             sleep_until(began + USUAL_DRAIN).await;
-            while since_sending() < STALL {
+            while since_sending() < write_timeout::TIMEOUT {
                 sleep(PAUSE).await;
             }
         }
@@ -207,5 +207,5 @@ fn a_drain_waits_for_the_answer_to_a_write_while_that_is_being_read() {
             }
         })
     };
-    assert_eq!([(false, 60), (true, 0), (true, 60), (true, 3600)].map(seconds), [10, 25, 65, 300]);
+    assert_eq!([(false, 60), (true, 0), (true, 60), (true, 3600)].map(seconds), [10, 30, 90, 300]);
 }

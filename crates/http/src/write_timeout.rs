@@ -8,7 +8,7 @@ use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep};
 
 /// For how long a client may read nothing.
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// Each byte that it reads gives so much of that back, so a trickle cannot keep an answer for ever either.
 const TIME_FOR_A_BYTE: Duration = Duration::from_micros(100);
 
