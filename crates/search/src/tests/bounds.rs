@@ -30,6 +30,8 @@ const LISTINGS: usize = 3000;
 const ODDS_OF_WORDS: [usize; 8] = [2, 2, 2, 2, 3, 4, 6, 10];
 const WORDS: usize = ODDS_OF_WORDS.len();
 const CATEGORIES: usize = 4;
+/// With so many more, a category's code takes two bytes, and in a lean segment that of the title's length is in those too.
+const RARE_CATEGORIES: usize = 300;
 const TAGS: usize = 3;
 
 struct Shop {
@@ -41,6 +43,8 @@ struct Shop {
     are_prices_missing: bool,
     max_price: i64,
     max_rating: i64,
+    has_rare_categories: bool,
+    listings: usize,
 }
 
 fn schema() -> Schema {
@@ -59,7 +63,17 @@ impl Shop {
         let are_prices_missing = random.rng.bool();
         let max_price = random.pick(&[600, 1500]);
         let max_rating = random.pick(&[254, 255]);
-        Shop { random, repeat_odds, title_words, are_prices_missing, max_price, max_rating }
+        let has_rare_categories = seed % 2 == 1;
+        Shop {
+            random,
+            repeat_odds,
+            title_words,
+            are_prices_missing,
+            max_price,
+            max_rating,
+            has_rare_categories,
+            listings: 0,
+        }
     }
 
     fn one_in(&mut self, odds: usize) -> bool {
@@ -90,9 +104,14 @@ impl Shop {
     fn listing(&mut self) -> Fields {
         let title = self.title().into_iter().map(Value::Keyword).collect();
         let has_price = !(self.are_prices_missing && self.one_in(50));
+        let mut category = self.name("c", CATEGORIES);
+        self.listings += 1;
+        if self.has_rare_categories && self.listings.is_multiple_of(4) {
+            category = format!("rare{}", self.listings / 4 % RARE_CATEGORIES);
+        }
         vec![
             title,
-            vec![Value::Keyword(self.name("c", CATEGORIES))],
+            vec![Value::Keyword(category)],
             Vec::from_iter(has_price.then(|| Value::Number(self.random.rng.i64(0..=self.max_price)))),
             vec![Value::Number(self.random.rng.i64(0..=self.max_rating))],
             vec![Value::Keyword(self.name("t", TAGS))],
@@ -214,7 +233,7 @@ fn listings_without_a_price_come_first_from_every_part() {
 /// The parts and superblocks come to hold versions from before and after several changes.
 #[test]
 fn searches_are_exact_while_the_common_words_change() {
-    for seed in 0..3 {
+    for seed in super::seeds(3) {
         World::run(seed, async |world| {
             let mut shop = Shop::new(seed);
             let mut cluster = Cluster::start(&world, schema(), 4, 240, 1 << 30).await;
@@ -237,7 +256,7 @@ fn searches_are_exact_while_the_common_words_change() {
 /// Most of them tie, and a reissued one lies among postings that are newer than its place among those.
 #[test]
 fn no_reissue_moves_a_hit_whose_ties_go_by_seq_no() {
-    for seed in 0..3 {
+    for seed in super::seeds(3) {
         World::run(seed, async |world| {
             let mut shop = Shop::new(seed);
             let mut cluster = Cluster::start(&world, schema(), shop.random.pick(&[1, 4]), 240, 1 << 30).await;
@@ -262,7 +281,7 @@ fn no_reissue_moves_a_hit_whose_ties_go_by_seq_no() {
 #[test]
 fn searches_of_one_word_in_long_lists_are_exact() {
     const MANY: usize = 7 * LISTINGS;
-    for seed in 0..4 {
+    super::on_four_threads(super::seeds(8), |seed| {
         World::run(seed, async |world| {
             let mut shop = Shop::new(seed);
             let mut cluster = Cluster::start(&world, schema(), 2, 240, 1 << 20).await;
@@ -285,20 +304,24 @@ fn searches_of_one_word_in_long_lists_are_exact() {
                     (search.sort[0], search.size) =
                         (SortKey::new(SortBy::Score, true), shop.random.pick(&[1, 10, 40, 300]));
                     let epoch = shop.random.pick(&cluster.readable_epochs());
-                    let (_, traffic) = cluster.check(Limits::NORMAL, epoch, &search).await;
-                    with_impacts += usize::from(traffic.shortcuts.contains(&Shortcut::Impacts));
+                    // Each replica has impacts of its own.
+                    let expected = cluster.expected(epoch, &search);
+                    for _ in 0..5 {
+                        let traffic = cluster.check_against(&expected, Limits::NORMAL, epoch, &search).await;
+                        with_impacts += usize::from(traffic.shortcuts.contains(&Shortcut::Impacts));
+                    }
                 }
             }
-            assert!(with_impacts >= 20, "only {with_impacts} searches went by impacts");
+            assert!(with_impacts >= 100, "only {with_impacts} searches went by impacts");
         });
-    }
+    });
 }
 
 /// Hundreds of matches tie with each page, and the gateway recalls the words' lengths from the searches before.
 #[test]
 fn ties_that_are_skipped_under_presumed_weights_lose_no_hit() {
     let mut outdone = 0;
-    for seed in 0..6 {
+    for seed in super::seeds(6) {
         World::run(seed, async |world| {
             let mut shop = Shop { title_words: 8, ..Shop::new(seed) };
             let mut cluster = Cluster::start(&world, schema(), 4, 240, 1 << 19).await;
@@ -353,13 +376,8 @@ fn check_shop(seed: u64) {
     });
 }
 
-/// The seeds are fixed, so that what `planted/hunt` has seen caught stays caught.
+/// The usual seeds stay as they are, so that what `planted/hunt` has seen caught stays caught.
 #[test]
-#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn searches_of_listings_that_are_much_alike_are_exact() {
-    std::thread::scope(|scope| {
-        for first in [0, 4, 8, 12] {
-            scope.spawn(move || (first..first + 4).for_each(check_shop));
-        }
-    });
+    super::on_four_threads(super::seeds(16), check_shop);
 }

@@ -1,4 +1,4 @@
-//! Groups of two replicas that hold the same epochs in different shapes.
+//! Groups of three replicas that hold the same epochs in different shapes.
 
 use super::naive::{self, Collection, Fields};
 use crate::shortcut::{Shortcut, TAKEN};
@@ -23,6 +23,8 @@ use std::time::Duration;
 
 /// How many epochs before the latest stay readable without a pin.
 const WINDOW: u64 = 2;
+/// A store's caches get shares of its memtables' bytes. With so many, all of them have room.
+const AMPLE_BYTES: usize = 16 << 20;
 
 pub struct Cluster {
     world: World,
@@ -32,7 +34,7 @@ pub struct Cluster {
     pub filters: FilterCache,
     pub slack: f64,
     /// By group.
-    replicas: Vec<[Store; 2]>,
+    replicas: Vec<[Store; 3]>,
     _maintenance: Vec<Task>,
     /// By epoch.
     history: Vec<Collection>,
@@ -50,26 +52,28 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`. In every other
-    /// group, the first one's merges make lean segments.
+    /// In each group, the first replica flushes at every chance and has no room for caches. In every other group, its merges make
+    /// lean segments. The second flushes when it has `memtable_bytes`. The third is like one of a large cluster: it flushes by
+    /// age, which here is every epoch, and has both lean segments and caches.
     pub async fn start(world: &World, schema: Schema, groups: u16, shards: u32, memtable_bytes: usize) -> Cluster {
         let host = world.machine("node").boot();
         let mut replicas = Vec::new();
         let mut maintenance = Vec::new();
         for group in 0..groups {
-            let mut open = async |memtable_bytes: usize| {
+            let mut open = async |memtable_bytes: usize, memtable_age: Duration| {
                 let dir = host.dir().subdir(&format!("{group}-{memtable_bytes}")).unwrap();
-                let options = Options { searched: true, memtable_bytes, memtable_age: Duration::from_secs(3600) };
+                let options = Options { searched: true, memtable_bytes, memtable_age };
                 let store = Store::open(&host, dir, options).await.unwrap();
                 let maintained = store.clone();
                 maintenance.push(host.spawn(async move { panic!("{}", maintained.maintain().await) }));
                 store
             };
-            let both = [open(1).await, open(memtable_bytes).await];
-            if group % 2 == 1 {
-                epochal_store::ByHand::new(both[0].clone(), 0).spare_bytes();
+            let (never, an_epoch) = (Duration::from_secs(3600), Duration::from_millis(1));
+            let all = [open(1, never).await, open(memtable_bytes, never).await, open(AMPLE_BYTES, an_epoch).await];
+            for lean in [&all[2]].into_iter().chain((group % 2 == 1).then_some(&all[0])) {
+                epochal_store::ByHand::new(lean.clone(), 0).spare_bytes();
             }
-            replicas.push(both);
+            replicas.push(all);
         }
         let index = Index {
             id: IndexId(3),
@@ -227,7 +231,7 @@ impl Cluster {
 
     /// One replica of a group, at random.
     pub fn snapshot(&self, group: GroupId, epoch: Epoch) -> Snapshot {
-        let store = &self.replicas[usize::from(group.0) % self.replicas.len()][self.world.below(2) as usize];
+        let store = &self.replicas[usize::from(group.0) % self.replicas.len()][self.world.below(3) as usize];
         store.snapshot(self.index.id, epoch).unwrap_or_else(|_| panic!("epoch {epoch} should be readable"))
     }
 

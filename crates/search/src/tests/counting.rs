@@ -94,7 +94,7 @@ fn search(random: &mut Random) -> Search {
 fn check_history(seed: u64) {
     World::run(seed, async |world| {
         let mut random = Random::new(seed, LISTINGS);
-        let mut cluster = Cluster::start(&world, schema(), 2 + seed as u16, 240, 100_000).await;
+        let mut cluster = Cluster::start(&world, schema(), 2 + (seed % 4) as u16, 240, 100_000).await;
         if seed % 2 == 1 {
             cluster.place(&Term::new(TITLE, b"elm"), vec![0, 1, 2]);
         }
@@ -125,11 +125,10 @@ fn check_history(seed: u64) {
     });
 }
 
-/// The seeds are fixed, so that what `planted/hunt` has seen caught stays caught.
+/// The usual seeds stay as they are, so that what `planted/hunt` has seen caught stays caught.
 #[test]
-#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn counts_of_long_lists_stay_exact_while_listings_die() {
-    std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check_history(seed))));
+    super::on_four_threads(super::seeds(4), check_history);
 }
 
 /// Searches that come again and again: with no filter, with one by codes, by a copy and by a word, and with filtered facets.

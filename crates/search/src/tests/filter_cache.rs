@@ -211,7 +211,7 @@ fn check_planes(seed: u64, cache_bytes: usize) -> usize {
 
 #[test]
 fn planes_say_what_their_copies_do_at_every_epoch_while_lists_are_merged() {
-    for seed in 0..2 {
+    for seed in super::seeds(2) {
         let by_planes = check_planes(seed, 1 << 20);
         assert!(by_planes >= 40, "only {by_planes} searches read a plane");
     }

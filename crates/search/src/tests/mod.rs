@@ -32,3 +32,13 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
         from.parse().unwrap()..to.parse().unwrap()
     })
 }
+
+/// Shares out the seeds of a slow test.
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
+fn on_four_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
+    std::thread::scope(|scope| {
+        for share in (0..4).map(|first| seeds.clone().skip(first).step_by(4)) {
+            scope.spawn(move || share.for_each(check));
+        }
+    });
+}

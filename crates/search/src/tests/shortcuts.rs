@@ -260,7 +260,7 @@ fn every_shortcut_meets_every_feature_and_changes_no_answer() {
 
 #[test]
 fn every_shortcut_meets_nested_objects_points_and_slops() {
-    check_histories(32, Census { has_offers: true, ..Census::default() });
+    check_histories(48, Census { has_offers: true, ..Census::default() });
 }
 
 #[test]
