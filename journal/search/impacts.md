@@ -42,8 +42,9 @@ The commonest words' lists are also cut into fewer ranges, since each range has 
 ## A wrong answer on the way
 
 The first build of blocks answered 64 of 2,312 searches wrongly at 400 million, and passed every test. In a lean segment the code of a length shares two bytes with
-that of the category, and it read those as single bytes. The searches' tests make lean segments only in replicas whose allowance is one byte, so those never had impacts.
-`crates/store/tests/store/impacts.rs` now holds the impacts of both styles against what was written.
+that of the category, and it read those as single bytes. The searches' tests made lean segments only in replicas whose allowance is one byte, so those never had impacts.
+`crates/store/tests/store/impacts.rs` now holds the impacts of both styles against what was written, and the searches' tests
+[catch the same bug](a-review-of-the-fast-paths.md).
 
 ## Left
 

@@ -2,6 +2,7 @@
 
 mod budget;
 mod chunks;
+mod dead_terms;
 mod determinism;
 mod panics;
 mod partition;

@@ -74,12 +74,12 @@ async fn rows_and_feeds_are_the_same_on_every_processor() {
     assert_eq!(partition.apply(&[edits]).digest, 1_659_912_074_371_338_454);
 }
 
-fn with(extras: VectorExtras, item: Item) -> Item {
+pub fn with(extras: VectorExtras, item: Item) -> Item {
     Item { extras: Some(Extras { vectors: Since(Some(extras.into())), ..Extras::default() }.into()), ..item }
 }
 
 /// They put the sketch `[1, 2, 3]` in a cell, and are valid for the next epoch.
-fn filings(partition: &Partition, cell: u32) -> Filings {
+pub fn filings(partition: &Partition, cell: u32) -> Filings {
     let code = Vec::from_iter([1.0_f32, 2.0, 3.0].into_iter().flat_map(f32::to_le_bytes));
     let (field, hash) = (partition.index.schema.find("parts.sketch").unwrap().0, Filing::hash_of(&code));
     let each = vec![Filing { field, hash, cell: Cell(cell), code: code.into() }];

@@ -2,9 +2,10 @@
 
 #![allow(dead_code, reason = "each test file uses a part of this")]
 
+use bytes::Bytes;
 use epochal_edits::{Budget, Editor};
 use epochal_model::cost::{self, Grant, Portion};
-use epochal_model::{Action, EpochHead, ErrorKind, Grouping, Index, IndexId, Update};
+use epochal_model::{Action, EpochHead, ErrorKind, GroupId, Grouping, Index, IndexId, Update};
 use epochal_platform::Host;
 use epochal_routes::messages::{Item, ItemRef};
 use epochal_store::{Options, Store};
@@ -33,6 +34,7 @@ pub struct Applied {
     pub chunks: usize,
     /// A hash of the rows and the feeds.
     pub digest: u64,
+    pub feeds: Vec<(GroupId, Bytes)>,
 }
 
 impl Partition {
@@ -102,7 +104,7 @@ impl Partition {
         self.head = head;
         let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));
         let outcomes = requests.iter().map(|request| outcomes.by_ref().take(request.len()).collect()).collect();
-        Some(Applied { outcomes, bytes, wide_rows, chunks, digest: digest.digest() })
+        Some(Applied { outcomes, bytes, wide_rows, chunks, digest: digest.digest(), feeds: edited.feeds })
     }
 }
 
