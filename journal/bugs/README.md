@@ -654,6 +654,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [F14: A follower that was stuck fenced its source](v11-f14-a-stuck-follower-fenced-its-source.md)
 - [F16: A key that had expired was refused by a successor](v11-f16-an-expired-key-was-refused-by-a-successor.md)
 - [F17: A salvage never ended after a forced promotion](v11-f17-a-salvage-never-ended-after-a-forced-promotion.md)
+- [F18: A successor applied a write that its source had finally refused](v11-f18-a-successor-applied-a-refused-write.md)
 - [I1: A quote cut an escaped JSON array](v11-i1-a-quote-cut-an-escaped-array.md)
 - [I2: A stock of `5.000` was stored as 5000](v11-i2-a-stock-was-multiplied-by-a-thousand.md)
 - [I3: A dialect ignored `--spaces trim`](v11-i3-a-dialect-kept-padding.md)

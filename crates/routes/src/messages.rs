@@ -117,8 +117,19 @@ pub struct Attempt {
     pub key: KeyTag,
     /// How many of its writes are tried, from the first on. Any others are refusals.
     pub writes: u32,
-    /// Whether only a last try can follow.
-    pub is_second: bool,
+    /// The earliest kind of try that can follow it.
+    pub next: NextTry,
+}
+
+/// The kinds of try that follow a first, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NextTry {
+    /// The first once more, for a lone write that was unforeseen or overtaken.
+    FirstAgain,
+    /// For writes that could not be paid for.
+    Second,
+    /// For a document that is too far outgrown.
+    Last,
 }
 
 /// Some writes of an attempt that have failed in a way which calls for another try. If all have, the attempt is fruitless.
@@ -135,8 +146,11 @@ impl Attempt {
     pub fn fruitless(self, results: &[ItemResult]) -> Option<Fruitless> {
         use ErrorKind::{NoRoom, OverBudget, Overtaken, Unforeseen};
         let calls_for_another = |error: &Error| match self {
-            Attempt { is_second: true, .. } => is_too_far_outgrown(error),
-            Attempt { writes: 1, .. } => matches!(error.kind, NoRoom | OverBudget | Overtaken | Unforeseen),
+            Attempt { next: NextTry::Last, .. } => is_too_far_outgrown(error),
+            Attempt { writes: 1, next, .. } if matches!(error.kind, Overtaken | Unforeseen) => {
+                next == NextTry::FirstAgain
+            }
+            Attempt { writes: 1, .. } => matches!(error.kind, NoRoom | OverBudget),
             _ => error.kind == NoRoom,
         };
         let tried = || results.iter().filter(|it| it.position < self.writes);

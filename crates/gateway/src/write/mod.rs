@@ -203,13 +203,13 @@ impl Gateway {
             None => self.attempt(account, writes, keyed.clone(), Try::First, timeout, aimed).await?,
         };
         *was_decided = true;
-        for _ in 0..IdempotencyKey::TRIES_TO_FORESEE {
+        for number in 1..=IdempotencyKey::TRIES_TO_FORESEE {
             let Some(again) = first.as_ref().filter(|_| rehearsal::was_unforeseen(&outcomes)) else { break };
             // As below, the key has the failure for its result, which leads every retry to the next key.
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
-            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), Try::FirstAgain, left, None))
-                .await?;
+            let which = Try::FirstAgain { may_repeat: number < IdempotencyKey::TRIES_TO_FORESEE };
+            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), which, left, None)).await?;
         }
         // The key keeps this result, so it must not be one that asks for a retry with the same key.
         if let ([WriteOutcome { result: Err(error), .. }], Some(_)) = (&mut outcomes[..], key)

@@ -12,7 +12,7 @@ use crate::{Gateway, deadline, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::{Grant, is_too_far_outgrown, too_far_outgrown_beside_writes};
 use epochal_model::{Account, Action, Error, ErrorKind, IdempotencyKey, KeyLife, Write, WriteOutcome};
-use epochal_routes::messages::Attempt;
+use epochal_routes::messages::{Attempt, NextTry};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout_at;
 
@@ -25,29 +25,35 @@ pub(super) const NEEDS_A_LULL: &str = "with the fields that it has gained, this 
 pub(crate) enum Try {
     First,
     /// The same once more, for a write that has added a field which its rehearsal did not foresee.
-    FirstAgain,
+    FirstAgain {
+        /// If not, it is finally refused should that happen again.
+        may_repeat: bool,
+    },
     /// With enough for any document.
     Second,
     /// The same, but for one that would make other clients' writes time out.
     SecondBesideWrites,
     /// For such a one. The leader takes it only once nobody has written for a while.
     Last,
+    /// Only refusals, in place of a last try. It is sent like a first, but no other follows.
+    Forgone,
 }
 
 impl Try {
     pub(super) fn is_first(self) -> bool {
-        matches!(self, Try::First | Try::FirstAgain)
+        matches!(self, Try::First | Try::FirstAgain { .. } | Try::Forgone)
     }
 
     /// What lets the partitions tell whether another will follow, for a request with this key and so many writes.
     pub(super) fn attempt(self, key: IdempotencyKey, writes: usize) -> Option<Attempt> {
-        let attempt = Attempt { key: key.tag(), writes: writes as u32, is_second: false };
+        let attempt = Attempt { key: key.tag(), writes: writes as u32, next: NextTry::FirstAgain };
         match self {
             // Those of steps do not pass to a follower.
             _ if matches!(key.life.0, KeyLife::OfStep { .. }) => None,
-            Try::First | Try::FirstAgain => Some(attempt),
-            Try::Second | Try::SecondBesideWrites => Some(Attempt { writes: 1, is_second: true, ..attempt }),
-            Try::Last => None,
+            Try::First | Try::FirstAgain { may_repeat: true } => Some(attempt),
+            Try::FirstAgain { may_repeat: false } => Some(Attempt { next: NextTry::Second, ..attempt }),
+            Try::Second | Try::SecondBesideWrites => Some(Attempt { writes: 1, next: NextTry::Last, ..attempt }),
+            Try::Last | Try::Forgone => None,
         }
     }
 
@@ -68,7 +74,7 @@ impl Try {
     /// What its first write is granted, at a gateway with this memory budget.
     pub(super) fn grant(self, memory: usize) -> Option<Grant> {
         match self {
-            Try::First | Try::FirstAgain => None,
+            Try::First | Try::FirstAgain { .. } | Try::Forgone => None,
             Try::SecondBesideWrites => Some(Grant::for_any_write(memory).beside_writes()),
             Try::Second | Try::Last => Some(Grant::for_any_write(memory)),
         }
@@ -98,7 +104,7 @@ impl Gateway {
         }
         refusals[0].action = Action::Refuse(error.clone());
         let left = by.saturating_duration_since(tokio::time::Instant::now());
-        let mut kept = self.attempt(account, refusals, keyed, Try::First, left, None).await?;
+        let mut kept = self.attempt(account, refusals, keyed, Try::Forgone, left, None).await?;
         kept.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
         Ok(kept)
     }
@@ -211,4 +217,27 @@ fn is_unpaid(error: &Error) -> bool {
 
 fn is_put_off(error: &Error) -> bool {
     is_unpaid(error) || error.kind == ErrorKind::Overtaken
+}
+
+#[test]
+fn a_try_is_fruitless_only_if_another_follows_its_failure() {
+    use ErrorKind::{NoRoom, OverBudget, Overtaken, Unforeseen};
+    let fruitless_for = |which: Try| {
+        [NoRoom, OverBudget, Overtaken, Unforeseen].map(|kind| {
+            let results = [epochal_routes::messages::ItemResult {
+                request: 0,
+                position: 0,
+                result: Err(kind.because("it has failed")),
+                aliased: None,
+                shown: None,
+            }];
+            which.attempt(IdempotencyKey::new(b"key", &[]), 1).and_then(|it| it.fruitless(&results)).is_some()
+        })
+    };
+    assert_eq!(fruitless_for(Try::First), [true; 4]);
+    assert_eq!(fruitless_for(Try::FirstAgain { may_repeat: true }), [true; 4]);
+    assert_eq!(fruitless_for(Try::FirstAgain { may_repeat: false }), [true, true, false, false]);
+    for which in [Try::Second, Try::SecondBesideWrites, Try::Last, Try::Forgone] {
+        assert_eq!(fruitless_for(which), [false; 4]);
+    }
 }

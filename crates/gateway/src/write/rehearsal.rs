@@ -153,7 +153,7 @@ impl Shared {
                 grant: terms.which_try.grant(self.host.memory()).filter(|_| !is_restored),
                 max_pricing,
                 reads_source,
-                was_unforeseen: terms.which_try == Try::FirstAgain,
+                was_unforeseen: matches!(terms.which_try, Try::FirstAgain { .. }),
                 tab: &mut earlier.tab,
                 cost: 0,
                 is_open: false,

@@ -133,9 +133,7 @@ impl BatchTask {
         request.claim.note_put_off();
         let refusal = ErrorKind::Overloaded.because(match request.which_try {
             Try::Last => NEEDS_A_LULL.into(),
-            Try::First | Try::FirstAgain => {
-                "a reindex with a switch cannot keep up with the bulks to this index".into()
-            }
+            which if which.is_first() => "a reindex with a switch cannot keep up with the bulks to this index".into(),
             _ => format!("this write is costly, and other writes have their turn for {} s more", wait.as_secs() + 1),
         });
         // A little may be left of the same lull, by the leader's clock or after a write that was still on its way.
