@@ -718,6 +718,8 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
 - [Two stories had passed by their seed](v11-two-stories-that-passed-by-their-seed.md)
 - [V1: a script of vectors read the documents that a key's filter hides](v11-v1-vector-script-read-hidden-documents.md)
+- [V1: a key's filter of vectors read nothing of a large index](v11-v1-a-filter-of-vectors-read-nothing-of-a-large-index.md)
+- [V1: a costly filter told a key of a hidden document](v11-v1-a-costly-filter-told-of-a-hidden-document.md)
 - [V2: listings stayed in cells that no search read](v11-v2-listings-stayed-in-cells-that-no-search-read.md)
 - [V3: a new category vanished while it was refiled](v11-v3-new-category-vanished-while-refiled.md)
 - [V4: nested vectors were not found after a bulk](v11-v4-nested-vectors-were-lost-after-a-bulk.md)

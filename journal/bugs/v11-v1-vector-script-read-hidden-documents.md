@@ -16,3 +16,5 @@ Such a document is now hidden. The search for failures that decides on the 400 o
 To try the filter by itself would have kept the 400, but would scan the index for each search, and let one bad document fail all of a key's searches. A script of vectors is run beforehand in any case. It is now always run on its own, so it fails for every query or for none.
 
 The test is `a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it`. The script of a key's filter now runs twice for a candidate, and one of vectors is no longer narrowed by the query. A script that is too costly still fails its search, which like its time and memory depends on the whole index.
+
+Both of those were mistakes: see [the refusal in a large index](v11-v1-a-filter-of-vectors-read-nothing-of-a-large-index.md) and [the costly script](v11-v1-a-costly-filter-told-of-a-hidden-document.md).

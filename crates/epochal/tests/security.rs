@@ -625,6 +625,18 @@ fn a_failing_script_tells_a_key_with_a_filter_nothing_of_other_documents() {
     // It fails for every document, and so hides them all.
     let answer = count_by(format!("{parse} > 0")).ok();
     assert!(answer["count"] == 0 && !answer.to_string().contains("bob"), "{answer}");
+
+    // An alias's script does fail a search, and says why to all but such a key.
+    let alias = json!({"index": "shop", "alias": "parsed", "filter": {"script": {"script": format!("{parse} > 0")}}});
+    admin.post("/_aliases", json!({"actions": [{"add": alias}]})).ok();
+    let of_bob = json!({"query": {"term": {"seller.keyword": "bob"}}});
+    let answer = admin.post("/parsed/_count", of_bob).expect(400);
+    assert!(answer.to_string().contains("bob"), "{answer}");
+    let key = admin.put("/_epochal/keys/ann", json!({"filter": {"term": {"seller.keyword": "ann"}}})).ok();
+    let ann = with_password(&Client::trusting(&admin.url, &secrets.path("ca.pem")), key["key"].as_str().unwrap());
+    let answer = ann.get("/parsed/_count").expect(400);
+    let reason = "a script has failed for a document; an API key with a filter is not told why";
+    assert!(answer["error"]["reason"] == reason && !answer.to_string().contains("bob"), "{answer}");
 }
 
 #[test]

@@ -77,7 +77,8 @@ pub enum ScriptResult {
     Text,
 }
 
-/// What becomes of a document for which a script fails. A script that is too costly always fails its search.
+/// What becomes of a document for which a script fails. A script that is too costly fails its search, unless it is
+/// [limited by document](ScriptUse::is_limited_by_document).
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OnFailure {
     /// The pass fails.
@@ -97,6 +98,8 @@ pub struct ScriptUse {
     pub result: ScriptResult,
     /// See [`OnFailure`].
     pub on_failure: OnFailure,
+    /// Whether each run has the full limit on its cost, and one that passes it is a failure like any other.
+    pub is_limited_by_document: Since<11, bool>,
     /// Whether its query has been made to do without the documents that it fails for, so that no failure is the search's.
     #[serde(skip)]
     pub is_harmless: bool,
@@ -111,8 +114,8 @@ pub struct ScriptUse {
 impl ScriptUse {
     /// One that has not run yet.
     pub fn new(script: Arc<SearchScript>, result: ScriptResult, on_failure: OnFailure) -> Arc<ScriptUse> {
-        let (failure, idle) = Default::default();
-        Arc::new(ScriptUse { script, result, on_failure, is_harmless: false, failure, idle })
+        let (is_limited_by_document, failure, idle) = Default::default();
+        Arc::new(ScriptUse { script, result, on_failure, is_limited_by_document, is_harmless: false, failure, idle })
     }
 
     /// The same script, afresh.
@@ -121,15 +124,24 @@ impl ScriptUse {
     }
 
     /// The same, and [harmless](Self::is_harmless). It passes over its failures, unless it looks for them.
-    pub fn harmless(&self) -> Arc<ScriptUse> {
+    pub fn harmless(&self, is_limited_by_document: Since<11, bool>) -> Arc<ScriptUse> {
         let on_failure = if self.on_failure == OnFailure::Match { OnFailure::Match } else { OnFailure::PassOver };
         let (script, (failure, idle)) = (self.script.clone(), Default::default());
-        Arc::new(ScriptUse { script, result: self.result, on_failure, is_harmless: true, failure, idle })
+        Arc::new(ScriptUse {
+            script,
+            result: self.result,
+            on_failure,
+            is_limited_by_document,
+            is_harmless: true,
+            failure,
+            idle,
+        })
     }
 }
 
 impl PartialEq for ScriptUse {
     fn eq(&self, other: &ScriptUse) -> bool {
         (&self.script, self.result, self.on_failure) == (&other.script, other.result, other.on_failure)
+            && self.is_limited_by_document == other.is_limited_by_document
     }
 }

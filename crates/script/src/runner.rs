@@ -190,6 +190,11 @@ impl Runner {
         self.is_exhausted
     }
 
+    /// Gives the next run the limit of a first one, whatever the earlier ones have cost.
+    pub fn renew_credit(&mut self) {
+        self.credit = MAX_CREDIT;
+    }
+
     /// For a filter.
     pub fn test(&mut self, of: &mut dyn DocValues) -> Result<bool, Error> {
         self.run(of, 0.0, |_, value| if value == Value::Void { Ok(false) } else { value.to_boolean() })

@@ -254,9 +254,12 @@ fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
     admin.put("/shop/_doc/1?timeout=25s", json!({"seller": 1, "cost": 1, "vector": [1, 0]})).ok();
     admin.put("/shop/_doc/2", json!({"cost": 4711})).ok();
     admin.put("/shop/_doc/3", json!({"seller": 2, "cost": 3, "vector": [0, 1]})).ok();
+    admin.put("/shop/_doc/4", json!({"cost": 4711, "vector": [1, 0]})).ok();
+    let spinning = |rest: &str| format!("int n = 0; while (doc['cost'].value == 4711) {{ n++ }} return {rest}");
+    let scoring_among =
+        |query: Value, source: &str| json!({"script_score": {"query": query, "script": source, "min_score": 1}});
     let script = |source: &str| json!({"script": {"script": source}});
-    let scoring =
-        |source: &str| json!({"script_score": {"query": {"match_all": {}}, "script": source, "min_score": 1}});
+    let scoring = |source: &str| scoring_among(json!({"match_all": {}}), source);
     let barring = |query: serde_json::Value| json!({"bool": {"must_not": query}});
     let filters = [
         script("doc['seller'].value == 1"),
@@ -265,6 +268,14 @@ fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
         barring(scoring("doc['seller'].value == 1 ? 0 : 2")),
         json!({"bool": {"should": [script("doc['seller'].value == 7"), script("doc['seller'].value == 1")]}}),
         json!({"bool": {"filter": [script("doc['seller'].value > 0"), script("doc['seller'].value < 2")]}}),
+        script(&spinning("doc['cost'].value == 1")),
+        barring(script(&spinning("doc['cost'].value != 1"))),
+        scoring(&spinning("doc['cost'].value == 1 ? 2 : 0")),
+        scoring(&spinning("doc['vector'].value[0]")),
+        scoring("doc['vector'].value[0] * doc['seller'].value"),
+        barring(scoring("doc['vector'].value[1] * doc['seller'].value")),
+        scoring_among(script("doc['seller'].value > 0"), "doc['vector'].value[0]"),
+        json!({"knn": {"vector": {"vector": [1, 0], "k": 5, "filter": script("doc['seller'].value == 1")}}}),
     ];
     let search =
         |key: &Client, least: u64| key.post("/shop/_search", json!({"query": {"range": {"cost": {"gte": least}}}}));
@@ -272,10 +283,14 @@ fn a_filter_that_fails_for_a_hidden_document_tells_nothing_of_it() {
         let ann = key_with(filter.clone());
         let totals = [0, 2, 4711, 4712].map(|least| search(&ann, least).ok()["hits"]["total"]["value"].clone());
         assert_eq!(totals, [1, 0, 0, 0], "{filter}");
-        assert_eq!([1, 2, 3].map(|id| ann.get(&format!("/shop/_doc/{id}")).status), [200, 404, 404], "{filter}");
+        assert_eq!(
+            [1, 2, 3, 4].map(|id| ann.get(&format!("/shop/_doc/{id}")).status),
+            [200, 404, 404, 404],
+            "{filter}"
+        );
+        let nearest = json!({"query": {"knn": {"vector": {"vector": [0, 1], "k": 1}}}});
+        assert_eq!(ann.post("/shop/_search", nearest).ok()["hits"]["hits"][0]["_id"], "1", "{filter}");
         let sort = json!({"_script": {"type": "number", "script": "params._source.seller + 1"}});
         assert_eq!(ann.post("/shop/_search", json!({"sort": sort})).ok()["hits"]["total"]["value"], 1, "{filter}");
     }
-    let ann = key_with(scoring("doc['vector'].value[0]"));
-    assert_eq!([0, 4711, 4712].map(|least| search(&ann, least).status), [400; 3]);
 }

@@ -118,26 +118,29 @@ impl Reader {
     /// [bound](epochal_search::Groups::bounds) its inner searches.
     ///
     /// Whether the key's filter fails must not depend on the query, or it would tell what that matches among the hidden documents.
-    /// So its vectors are compared beforehand, and a document for which another of its scripts fails is hidden.
+    /// So a document for which one of its scripts fails is hidden.
     pub(super) async fn filters_for(&self, index: &Index, query: &Query) -> Result<Vec<Query>, Error> {
+        let of_alias = self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter);
         let mut filters = Vec::new();
         if let Some(mut of_key) = self.filter_of_key(index)? {
             if has_vectors(&of_key) {
-                of_key = Box::pin(self.without_vectors(index, vec![of_key])).await?;
+                // Neighbours are sought among all that the filters pass, whatever the clauses beside them match.
+                let among = Vec::from_iter(of_alias.into_iter().chain(Some(query).filter(|it| !has_vectors(it))));
+                let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
+                let replaced =
+                    Box::pin(epochal_search::key_filter_without_vectors(&groups, estimates, index, of_key, &among))
+                        .await;
+                of_key = replaced.map_err(|error| self.without_secrets(error))?;
             }
-            filters.push(epochal_search::without_failures(of_key));
+            filters.push(epochal_search::without_failures(of_key, self.cluster_version()));
         }
-        filters.extend(self.narrowing.as_deref().filter(|(id, _)| *id == index.id).map(|(_, filter)| filter.clone()));
+        filters.extend(of_alias.cloned());
         if filters.iter().any(has_vectors) && has_vectors(query) {
-            filters = vec![Box::pin(self.without_vectors(index, filters)).await?];
+            let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
+            let replaced = Box::pin(epochal_search::without_vectors(&groups, estimates, index, filters)).await;
+            filters = vec![replaced.map_err(|error| self.without_secrets(error))?];
         }
         Ok(filters)
-    }
-
-    async fn without_vectors(&self, index: &Index, filters: Vec<Query>) -> Result<Query, Error> {
-        let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
-        let replaced = epochal_search::without_vectors(&groups, estimates, index, filters).await;
-        replaced.map_err(|error| self.without_secrets(error))
     }
 
     /// Those of some ids whose documents its key may see.

@@ -10,6 +10,7 @@
 use super::rewrite::{bare_search, holds_throughout};
 use super::{Groups, Searcher, nested, two_phase};
 use crate::order;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
     Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Hit, OnFailure, Query, ScoreMode, ScriptUse,
     Search, Seq, SortBy, SortKey, WeightedFunction,
@@ -39,13 +40,18 @@ pub fn are_in(query: &Query) -> bool {
 }
 
 /// What a filter without vectors matches, but for the documents that would fail a search for it alone. This fails no search.
-pub fn without_failures(filter: Query) -> Query {
+pub fn without_failures(filter: Query, version: ClusterVersion) -> Query {
     if !are_in(&filter) {
         return filter;
     }
     let mut must_not = Vec::new();
     find_failing(&filter, false, 1.0, &mut Vec::new(), &mut must_not);
-    with_scripts(&Query::Bool(Bool { filter: vec![filter], must_not, ..Bool::default() }), &ScriptUse::harmless)
+    harmless(&Query::Bool(Bool { filter: vec![filter], must_not, ..Bool::default() }), version)
+}
+
+/// A copy whose scripts pass over their failures.
+pub(super) fn harmless(query: &Query, version: ClusterVersion) -> Query {
+    with_scripts(query, &|it| it.harmless(Since(version >= ClusterVersion::V11)))
 }
 
 /// Boxed, lest every search's future be larger, and its type deeper.
@@ -188,7 +194,7 @@ fn boosted(query: &Query, boost: f32) -> Query {
 /// A copy whose scripts have not run yet. One that looks for failures gets `for_suspect`.
 fn afresh(query: &Query, on_failure: OnFailure, for_suspect: OnFailure) -> Query {
     with_scripts(query, &|it| match it.on_failure {
-        _ if it.is_harmless => it.harmless(),
+        _ if it.is_harmless => it.harmless(it.is_limited_by_document),
         OnFailure::Match => it.again(for_suspect),
         _ => it.again(on_failure),
     })

@@ -116,9 +116,13 @@ fn map<T>(
     let results = (0..of.len()).map(|place| {
         let runner = runner.as_mut().filter(|_| script.failure.get().is_none())?;
         row.place = place;
+        let is_limited_by_document = script.is_limited_by_document.0;
+        if is_limited_by_document {
+            runner.renew_credit();
+        }
         let result = run(runner, &mut row, place);
         spend(runner.cost());
-        let ends_pass = script.on_failure == OnFailure::Stop || runner.is_exhausted();
+        let ends_pass = script.on_failure == OnFailure::Stop || runner.is_exhausted() && !is_limited_by_document;
         result.map_err(|error| ends_pass.then(|| script.failure.set(error))).ok()
     });
     let results = results.collect();

@@ -3,7 +3,7 @@
 //! Partitions compare vectors with a target by themselves. For a script the gateway fetches them, with any other values that it
 //! turns out to read.
 
-use super::super::{Groups, Searcher};
+use super::super::{Groups, Searcher, scripts};
 use crate::functions::usable;
 use bytes::Bytes;
 use epochal_model::{
@@ -41,19 +41,21 @@ impl<G: Groups> Searcher<'_, G> {
         let reads_score = matches!(function, Function::Script(it) if it.script.reads_score);
         let keys = [SortBy::Seq].into_iter().chain(reads_score.then_some(SortBy::Score));
         let max_read = if depth.is_some() { MAX_READ } else { MAX_LISTED };
+        let is_limited = self.failing.is_none();
         let mut page = Search {
-            query: among,
+            // What the other scripts of a key's filter fail for is hidden later, when it has no vectors left.
+            query: if is_limited { among } else { scripts::harmless(&among, self.groups.cluster_version()) },
             sort: keys.map(|by| SortKey::new(by, true)).collect(),
             after: None,
             from: 0,
             size: MATCHES_IN_A_PAGE,
-            count_up_to: max_read as u64,
+            count_up_to: if is_limited { max_read as u64 } else { 0 },
             aggregations: Vec::new(),
         };
         let (mut values, account) = (Vec::<(Seq, f64)>::new(), self.groups.account().part());
         loop {
             let found = self.search(&page).await?;
-            if page.after.is_none() && matches!(found.total, Total::MoreThan(_)) {
+            if is_limited && page.after.is_none() && matches!(found.total, Total::MoreThan(_)) {
                 return Err(too_many());
             }
             account.resize(MEMORY_FOR_A_VALUE * (values.len() + found.hits.len()))?;
@@ -70,7 +72,7 @@ impl<G: Groups> Searcher<'_, G> {
                 let least = values.select_nth_unstable_by(last, |a, b| b.1.total_cmp(&a.1)).1.1;
                 values.retain(|&(_, value)| value >= least * ROUNDING || (least as f32).is_subnormal());
             }
-            if values.len() > MAX_LISTED {
+            if is_limited && values.len() > MAX_LISTED {
                 return Err(too_many());
             }
             let Some(last) = found.hits.get(page.size - 1) else { break };
@@ -116,11 +118,22 @@ impl<G: Groups> Searcher<'_, G> {
             cost += batch.turn_to(place, &self.index.schema)?;
             let score =
                 if let Some(Some(Value::Number(score))) = hit.sort.get(1) { number::to_f64(*score) } else { 0.0 };
+            if self.failing.is_some() {
+                runner.renew_credit();
+            }
             let value = runner.score(batch, score);
             if let Some(lacking) = batch.lacking.take() {
                 return Ok(Err(lacking));
             }
-            values.push(usable(value?));
+            values.push(match (value, &self.failing) {
+                (Err(_), Some(failing)) => {
+                    if failing.lock().insert(hit.seq) {
+                        self.groups.account().charge(MEMORY_FOR_A_VALUE)?;
+                    }
+                    0.0
+                }
+                (value, _) => usable(value?),
+            });
             cost += runner.cost();
             if cost >= COST_BETWEEN_PAUSES {
                 cost = 0;

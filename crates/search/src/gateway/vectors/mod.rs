@@ -15,7 +15,7 @@ use super::rewrite::{can_be_context, holds_throughout};
 use super::{Groups, Searcher};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Query, ScoreMode, Search, SortBy,
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Index, Query, ScoreMode, Search, SortBy,
 };
 use futures::future::{BoxFuture, FutureExt};
 
@@ -34,6 +34,17 @@ pub fn has_vectors(query: &Query) -> bool {
 
 pub(super) fn all_of(filter: Vec<Query>) -> Query {
     Query::Bool(Bool { filter, ..Bool::default() })
+}
+
+/// Adds the simple clauses that every match of a query meets.
+pub(super) fn add_context(index: &Index, query: &Query, context: &mut Vec<Query>) {
+    match query {
+        _ if can_be_context(index, query) => context.push(query.clone()),
+        Query::Constant(inner) | Query::Boost(inner, _) => add_context(index, inner, context),
+        Query::FunctionScore(scored) => add_context(index, &scored.query, context),
+        Query::Bool(it) => it.must.iter().chain(&it.filter).for_each(|clause| add_context(index, clause, context)),
+        _ => {}
+    }
 }
 
 fn none_of(must_not: Vec<Query>) -> Query {
@@ -104,6 +115,9 @@ impl<G: Groups> Searcher<'_, G> {
                     let alone =
                         Surroundings { context: &[], guards: around.guards.and(Some(&[])), ..around.of_filter() };
                     self.replace_vectors(&mut nearest.filter, alone).await?;
+                    if self.failing.is_some() {
+                        nearest.filter = super::without_failures(nearest.filter.clone(), self.groups.cluster_version());
+                    }
                     *query = self.find_nearest(nearest).await?;
                 }
                 Query::Constant(inner) => self.replace_vectors(inner, around.of_filter()).await?,
