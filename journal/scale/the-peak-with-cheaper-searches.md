@@ -85,6 +85,9 @@ So for about two minutes more the cluster had two copies of most data, and lent 
 | [A search outside its passes](../request-path/fixed-costs-of-a-search.md) | 0.42 ms, against 0.3 | Nothing in it has over 4%. The kernel has a quarter. |
 | [An edit](../writes/cheaper-short-lists.md) | As much as before | It gives some 47 terms a new posting, which each of three replicas inserts, flushes and merges. Naming the dead added what the other changes saved. |
 
+**One machine gained almost nothing.** [By turns with 0.10](../../results/against-0.10.md), 10 million listings took 4.5% less CPU, and neither build held 20,000 searches a second in any of three runs.
+At that size the passes are, by reckoning, a fifth of the CPU, and the last two rows are the rest. The load was 12% slower, which was not traced. That span of commits also has the fixes of version 11, which [had cost about 5%](../testing/what-version-11s-fixes-cost.md).
+
 A profile of a term machine at the peak agrees, in a `perf` build: outside the kernel, no function of a search has over 2.6%.
 The next large gain would need another format, in which a posting is found without its block, or an edit that leaves postings in place.
 
