@@ -43,5 +43,15 @@ pub(crate) async fn running_twin<'a>(rpc: &Rpc, roster: &'a Roster) -> Option<&'
     let elsewhere = Vec::from_iter(listed.filter(|peer| !seeds.contains(peer.address())));
     let verdicts = join_all(Vec::from_iter(elsewhere.iter().map(|peer| is_of_a_twin(rpc, peer)))).await;
     let mut twins = elsewhere.into_iter().zip(verdicts).filter(|&(_, verdict)| verdict == Some(true));
-    twins.nth(majority(seeds.len()) - 1).map(|(peer, _)| peer)
+    let (twin, _) = twins.nth(majority(seeds.len()) - 1)?;
+    leads_to_an_old_build(rpc, roster).await.then_some(twin)
+}
+
+/// The roster itself tells only which builds ran when the disks were copied.
+async fn leads_to_an_old_build(rpc: &Rpc, roster: &Roster) -> bool {
+    let meetings = roster.members().map(|(node, _)| timeout(PROBE_TIMEOUT, rpc.meet(roster.peer(node))));
+    let mut met = join_all(Vec::from_iter(meetings)).await.into_iter().flatten().flatten();
+    met.any(|(node, _)| {
+        node.affiliation.0.is_none() && node.address != **rpc.address() && node.cluster == rpc.cluster()
+    })
 }

@@ -26,7 +26,7 @@ use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Stopped, distrust_replicas};
 use epochal_routes::Routes;
-use founding::Found;
+use founding::{Found, ReadCluster};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -181,6 +181,8 @@ impl Node {
         if seat.is_some() {
             rpc.serve_with(&node, |node, Found(size)| async move { node.found(size) });
             rpc.serve_before_joining::<Found>();
+            rpc.serve_with(&node, |node, ReadCluster| async move { node.rpc.cluster() });
+            rpc.serve_before_joining::<ReadCluster>();
         }
         if let Some(size) = found {
             node.found(size);

@@ -979,3 +979,19 @@ fn a_set_whose_nodes_have_all_lost_their_identities_comes_back() {
         create_index(&members[0], "later").await;
     });
 }
+
+#[test]
+fn an_empty_gateway_with_one_stale_seed_starts_while_a_zone_is_down() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let nodes = found(&world, SEEDS).await;
+            create_index(&nodes[0], "shop").await;
+            world.machine("c").kill();
+            world.machine("former");
+            sleep(5 * SECOND).await;
+            let gateway = start(&world, "gateway", ["former", "b", "c"]).await;
+            sleep(10 * SECOND).await;
+            assert_eq!(gateway.health().state, NodeState::Serving);
+        });
+    }
+}

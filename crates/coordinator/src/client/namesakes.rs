@@ -40,15 +40,15 @@ impl Client {
     }
 
     /// Says so if a directory without a stamp has last registered at an address that its node has never had in this cluster.
+    /// One that passes is still judged by its records.
     pub(super) async fn why_not_from(&self, Member { name, .. }: &Member, address: &str) -> Option<String> {
+        // The log that would judge it is in that very directory.
+        if self.is_the_only_member() {
+            return None;
+        }
         let has_had_it = || {
             let roster = self.roster();
-            roster.find(name).is_some_and(|node| {
-                let former = address.into();
-                roster.member(node).address == address
-                    || roster.has_moved_from(node, &former)
-                    || roster.has_replaced(node, &former)
-            })
+            roster.find(name).is_some_and(|node| roster.may_have_been_at(node, &address.into()))
         };
         if !has_had_it() {
             self.overviews(CALM_RETRY).await;

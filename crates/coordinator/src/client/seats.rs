@@ -134,10 +134,18 @@ impl Client {
     }
 
     async fn may_be_of_a_twin(&self, seat: usize, place: &Peer) -> bool {
+        // An old build has no roster to be judged by until it is called. But our own log may have seen it leave for there.
+        let has_moved_there = || {
+            let roster = self.roster();
+            let has_left = |&node: &_| {
+                roster.peer(node).address() == place.address() && roster.has_moved_from(node, &self.rpc.seeds()[seat])
+            };
+            self.is_current(&roster) && roster.seats.get(&seat).is_some_and(has_left)
+        };
         self.rpc.cluster_version() < ClusterVersion::V10
             && **place.address() != *self.seeds[seat]
             && !self.rpc.seeds().contains(place.address())
-            && is_of_a_twin(&self.rpc, place).await != Some(false)
+            && is_of_a_twin(&self.rpc, place).await.unwrap_or_else(|| !has_moved_there())
     }
 }
 

@@ -124,6 +124,15 @@ impl Roster {
         self.entry(node).moved_from.0.contains(address)
     }
 
+    /// Whether a node has been at an address, or has moved too often to tell.
+    pub(crate) fn may_have_been_at(&self, node: NodeId, address: &Address) -> bool {
+        let entry = self.entry(node);
+        entry.address == *address
+            || entry.moved_from.0.len() == MAX_MOVES_REMEMBERED
+            || self.has_moved_from(node, address)
+            || self.has_replaced(node, address)
+    }
+
     /// Whether an operator has asked for a node's removal, and it still holds something.
     pub fn is_leaving(&self, node: NodeId) -> bool {
         self.entry(node).membership == Membership::Leaving

@@ -123,8 +123,8 @@ impl Identity {
         self.own.cluster.or(self.expected)
     }
 
-    /// Says why calls for `meant` must not go to the process that has answered, if they must not.
-    pub fn check(&mut self, meant: &Peer, met: &Introduction) -> Result<(), String> {
+    /// Says why calls for `meant` must not go to the process that has answered, if they must not. Its word may go for a `silent` seed too.
+    pub fn check(&mut self, meant: &Peer, met: &Introduction, silent: Option<usize>) -> Result<(), String> {
         let name = &met.name;
         if let Some(seat) = met.seat {
             let (theirs, ours) = (met.seats, self.own.seats);
@@ -136,6 +136,9 @@ impl Identity {
             if let Some(own) = self.own.seat.filter(|_| met.partner.0.as_ref() == Some(&self.own.address)) {
                 self.named.insert(own, met.cluster);
             }
+            if let Some(silent) = silent.filter(|_| met.cluster.is_some()) {
+                self.named.entry(silent).or_insert(met.cluster);
+            }
             self.hear(seat, met.cluster);
         }
         met.check_is(meant)?;
@@ -146,7 +149,12 @@ impl Identity {
         match (self.cluster(), met.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 let [theirs, ours] = [theirs, ours].map(cluster_uuid);
-                Err(format!("{name} belongs to cluster {theirs}, and this node to cluster {ours}"))
+                let advice = if self.own.cluster.is_none() {
+                    ", which its seeds once named; restart it if that is gone"
+                } else {
+                    ""
+                };
+                Err(format!("{name} belongs to cluster {theirs}, and this node to cluster {ours}{advice}"))
             }
             (None, Some(theirs)) => {
                 Err(format!("{name} is of cluster {}, which no other seed bears out", cluster_uuid(theirs)))

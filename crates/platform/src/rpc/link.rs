@@ -245,7 +245,8 @@ impl Link {
     async fn connect(&self, rpc: &Rpc) -> io::Result<Box<dyn Stream>> {
         let began = Instant::now();
         let (stream, met) = self.meet(rpc).await?;
-        rpc.0.identity.write().check(&self.peer, &met).map_err(|why| io::Error::new(WRONG_PEER, why))?;
+        let spoken_for = rpc.0.seeds.borrow().spoken_for_by(self.peer.address(), &met);
+        rpc.0.identity.write().check(&self.peer, &met, spoken_for).map_err(|why| io::Error::new(WRONG_PEER, why))?;
         // One that has outlasted its timeouts says that this process was paused, and nothing of the network.
         let handshake = Some(began.elapsed()).filter(|&took| took <= CONNECT_TIMEOUT + HELLO_TIMEOUT);
         rpc.check_affiliation(self.peer.address(), &met, handshake.unwrap_or_default()).await?;
@@ -258,6 +259,14 @@ impl Link {
         let met = greeted.as_ref().ok().map(|(_, met)| met);
         rpc.0.seeds.send_if_modified(|seeds| seeds.note(self.peer.address(), met));
         greeted
+    }
+
+    /// Whether the peer's machine takes a connection, on which its process then says nothing. It waits so long for each.
+    pub async fn finds_frozen(&self, rpc: &Rpc, max_wait: Duration) -> bool {
+        let Ok(Ok(mut stream)) = timeout(max_wait, rpc.0.host.process.connect(self.peer.address())).await else {
+            return false;
+        };
+        timeout(max_wait, frame::greet_as_caller(&mut *stream, rpc.versions())).await.is_err()
     }
 
     async fn greet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {

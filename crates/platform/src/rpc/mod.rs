@@ -427,6 +427,11 @@ impl Rpc {
         (Some(&*met.name), &*met.address, met.cluster) == (node.name(), node.address(), self.cluster())
     }
 
+    /// Whether a peer's machine runs and is in reach, while its process stands still. It takes up to twice `max_wait` to tell.
+    pub async fn finds_frozen(&self, peer: &Peer, max_wait: std::time::Duration) -> bool {
+        Link::new(self.resolve(peer)).finds_frozen(self, max_wait).await
+    }
+
     /// How many requests have come in, from this process too.
     pub fn calls_served(&self) -> u64 {
         self.0.calls_served.load(Relaxed)

@@ -75,14 +75,16 @@ impl Affiliation {
 
     fn shares_majority_with(&self, other: &Affiliation) -> bool {
         let mut seats = BTreeSet::from_iter(self.tokens().intersection(&other.tokens()).map(|token| token.seat));
-        // With one member down and another moved, there is only the third to meet. Lists that are spelt quite alike get no
-        // such allowance, since a copy on another network may have the very same names.
-        let pairs = || self.seeds.iter().zip(&other.seeds);
-        if !seats.is_empty() && pairs().filter(|(ours, theirs)| ours.0 != theirs.0).count() == 1 {
-            let is_silent = |(ours, theirs): (&(_, Finding), _)| ours == theirs && ours.1 == Finding::Nobody;
-            seats.extend(pairs().position(is_silent));
-        }
+        seats.extend(self.silent_seed_in_common(other).filter(|_| !seats.is_empty()));
         self.is_majority(seats.len())
+    }
+
+    /// With one member down and another moved, there is only the third to meet, so the seat that both find silent counts too. Lists
+    /// that are spelt quite alike get no such allowance, since a copy on another network may have the very same names.
+    fn silent_seed_in_common(&self, other: &Affiliation) -> Option<usize> {
+        let pairs = || self.seeds.iter().zip(&other.seeds);
+        let is_silent = |(ours, theirs): (&(_, Finding), _)| ours == theirs && ours.1 == Finding::Nobody;
+        pairs().position(is_silent).filter(|_| pairs().filter(|(ours, theirs)| ours.0 != theirs.0).count() == 1)
     }
 }
 
@@ -123,6 +125,12 @@ impl Seeds {
 
     fn shares_with(&self, other: &Affiliation) -> bool {
         self.lists().any(|seeds| self.affiliation_by(seeds).shares_majority_with(other))
+    }
+
+    /// The seat of a silent seed that a member at another of ours has too, and so speaks for. A member must hear both of its peers anyway.
+    pub fn spoken_for_by(&self, address: &Address, met: &Introduction) -> Option<usize> {
+        let is_at_its_seed = self.own.is_none() && self.given.get(met.seat?) == Some(address);
+        self.affiliation_by(&self.given).silent_seed_in_common(met.affiliation.0.as_ref().filter(|_| is_at_its_seed)?)
     }
 
     /// Takes note of who has answered at an address, and tells whether that is news.
@@ -182,7 +190,12 @@ impl Rpc {
 
     /// Says where a member is that runs a build of cluster version 9, and so cannot prove that itself.
     pub fn follow_old_member(&self, seat: usize, address: &Address) {
+        let was_followed = self.0.seeds.borrow().followed.contains(address);
         self.0.seeds.send_modify(|seeds| seeds.follow(seat, address));
+        // The connection that has found it there was made before that counted, and callers go by what we have found.
+        if !was_followed {
+            self.look_at_seeds();
+        }
     }
 
     /// Fails unless the process that has answered at an address is of this cluster, and not of a copy. If that is not plain
@@ -263,6 +276,26 @@ mod tests {
         assert!(calls(&node(["former", "b", "c"], [0, 2, 0]), &member));
         assert!(!calls(&node(["a", "b", "c"], [0, 2, 0]), &member));
         assert!(!calls(&node(["former", "b", "c"], [0, 0, 0]), &node(["a", "b", "c"], [0, 0, 0])));
+    }
+
+    #[test]
+    fn an_old_member_that_is_followed_to_another_address_is_looked_at_there() {
+        crate::sim::World::run(0, async |world| {
+            let host = world.machine("a").boot();
+            let (process, (sender, findings)) = (host.clone(), tokio::sync::oneshot::channel());
+            let test = async move {
+                let moved = Rpc::bind(&process, "a:4", "a:4").await.unwrap();
+                moved.introduce_as("c", Some(2), 3);
+                let member = Rpc::bind(&process, "a:1", "a:1").await.unwrap();
+                member.introduce_as("a", Some(0), 3);
+                member.set_seeds(1, &["a:1", "a:2", "a:3"].map(String::from));
+                member.follow_old_member(2, &"a:4".into());
+                sleep(Duration::from_secs(1)).await;
+                let _ = sender.send(member.0.seeds.borrow().affiliation().unwrap());
+            };
+            host.spawn(test).detach();
+            assert!(findings.await.unwrap().has_met_a_majority());
+        });
     }
 
     #[test]
