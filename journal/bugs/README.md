@@ -702,6 +702,14 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R4: A SIGTERM during an election stopped everything](v11-r4-a-sigterm-during-an-election-stopped-everything.md)
 - [R5: Finishing an upgrade stopped all writes on a half-empty disk](v11-r5-the-reserve-grew-with-the-indexes.md)
 - [R7: A rolling restart left the balancer no gateway](v11-r7-a-rolling-restart-left-the-balancer-no-gateway.md)
+- [A copy's vacancy was believed](v11-a-copys-vacancy-was-believed.md)
+- [R6: A member of 0.9 that moved during an upgrade never returned](v11-r6-an-old-member-that-moved-never-returned.md)
+- [R9: A frozen member lost its seat as soon as a lost zone](v11-r9-a-frozen-member-lost-its-seat.md)
+- [R16: `epochal found` succeeded, and left no cluster](v11-r16-found-left-no-cluster.md)
+- [R17: A copy of 0.9's disks was refused beside an upgraded original](v11-r17-a-copy-of-old-disks-was-refused.md)
+- [R18: A node that went back to 0.9 was taken for a copy](v11-r18-a-node-that-went-back-was-taken-for-a-copy.md)
+- [An empty gateway with one stale seed did not start while a zone was down](v11-an-empty-gateway-needed-two-right-seeds.md)
+- [The shipped balancer refused what a gateway takes](v11-the-balancer-refused-what-a-gateway-takes.md)
 - [R12: A planned restart failed a waiting reader of changes](v11-r12-a-restart-failed-a-waiting-reader.md)
 - [R13: A quiet gateway stopped before its balancer had noticed](v11-r13-a-quiet-gateway-stopped-too-soon.md)
 - [R14: The balancer gave up before a request's timeout](v11-r14-the-balancer-gave-up-early.md)

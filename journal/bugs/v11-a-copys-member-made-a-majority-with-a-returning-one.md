@@ -9,7 +9,7 @@ An independent test of [the fix of C1](v11-c1-a-member-gave-up-its-log-for-a-rep
 | `short_cut_makes_a_member_forget_a_dispute.py`. Likewise, and it came with that fix. | A peer's silence took the place of its dispute. | A dispute stands until that peer says otherwise. |
 
 The test is `nor_does_a_copys_disk_make_a_majority_with_the_member_that_returns_to_the_vacant_seat`.
-`vetting.rs` could not find these, since it assumes that the voting peers run on, and that a copy has no other vacancy. **These three rules are not in the model.** None of them gives up a log.
+`vetting.rs` could not find these, since it then assumed that the voting peers ran on, and that a copy had no other vacancy. None of the three rules gives up a log.
 
 ## What it costs
 
@@ -17,9 +17,4 @@ If all members restart and one has a copy's disk with the worse log, they now wa
 
 ## What is left
 
-- At cluster version 9 there are no stamps, which is K35.
-- If the copy's log has the voting peer's seat vacant, and that peer is down or restarting, the other two recover without it. `nor_does_one_whose_log_has_vacated_the_seat_of_a_voter_that_is_down` shows that, and is expected to fail.
-
-  The two that run have just the disks that they would have in the copy, had the returning member been given an older disk there, and then they must go on. So only the addresses can tell, and nothing can if the copy had the same ones.
-  A cure for the rest was drafted and not made: a vacancy that only one log has would not count if that log has its own member at another address. In `vetting::hear` alone that is not enough. A member that has been vetted beside the voter's better log
-  still recovers by its own if the voter dies just then. So the rule belongs in `hear_without_vacant`, which does not see the worse log's seating, and `vetting.rs` would first need addresses and voters that stop.
+K35, and a copy whose log has the voting peer's seat vacant. [A later entry](v11-a-copys-vacancy-was-believed.md) has both.

@@ -20,7 +20,17 @@ An independent test of this fix found that a member held its own ballot against 
 
 That test also found the mirror of the bug (`fast_clock_before_going_back_splits_the_cluster.py`): the fast claim is this build's, and is forgotten by going back to 0.9, which does not read that file. So the rule now goes both ways.
 
+## Claims that looked synced by chance
+
+One claim of 0.9 in 1,024 is a multiple of 1,024, and nine pass once a fork has taken them away. So this build now marks its claims: their nonces are odd, and those of 0.9 and 0.10 are even. Both only compare nonces.
+A claim is suspect if its mark differs from that of the one that it would follow. So is a seat that has gone to nobody, if its number is more than a few forks above the claim that the member knows.
+The model's old claim now has such a lucky number, and breaks it without the marks. The unit test is `nor_does_it_if_its_number_happens_to_be_one_of_this_builds`.
+
+I first doubted every claim that was not marked on both sides. The model then never settled, since each fork made the claims that followed it suspect. So where the member itself has the seat as nobody's, only the numbers count.
+
 ## What it costs, and what is left
 
 If a member is upgraded from 0.9, or goes back to it, while another restarts or is away, they may recover once more.
-One claim of 0.9 in 1,024 looks synced by chance, and nine if a fork has taken it away. And the member that meets the replaced machine must run this release: 0.9 and 0.10 take the list.
+So they may if one changes between 0.10 and this release at cluster version 9.
+The member that meets the replaced machine must run this release, since 0.9 and 0.10 take the list. Only a claim above any clock would show them the fork, and that makes going back unsafe with a right clock.
+Chance still plays a part if that member has the forgetful one's seat as nobody's just then. That is between a fork and the next claim, and the forgetful member decides nothing with it meanwhile.

@@ -22,10 +22,8 @@ use tracing::{error, warn};
 
 use crate::context::Context;
 use crate::disk::{DIR, TENURES_FILE, VERIFY_EVERY};
-use crate::tenure::{Holders, Tenures};
+use crate::tenure::{BEYOND_ANY_CLOCK, Holders, Tenures};
 use crate::tuning::{STALLED_DISK_TICKS, TICK};
-
-const BEYOND_ANY_CLOCK: u64 = 1 << 60;
 
 /// It is `None` until it has been read, since a save could otherwise overwrite a claim of the last process.
 pub type TenureFile = Arc<Mutex<Option<Opened>>>;

@@ -76,6 +76,11 @@ pub enum Obstacle {
     /// This peer has applied entries that this replica's log is not known to have. Either this disk has been in a copy of the cluster,
     /// or that machine was replaced long ago.
     Disputed(usize),
+    /// This replica's log has gone on with processes that neither peer's disk knows of. So it has been in a copy of the cluster, or both of those are older.
+    Stranger,
+    /// The better of this replica's log and this peer's has the third seat vacant, and the other disk knows nothing of that. Either the one has
+    /// been in a copy of the cluster, or the other is an older one.
+    DoubtfulVacancy(usize),
     /// The state machine has this against a peer's log, which would take the place of the others.
     Objection(String),
     /// This peer finds another process at this replica's address, which takes part in its seat.
@@ -105,6 +110,7 @@ pub struct Context {
     /// The last Raft term in which this replica has led.
     pub led_in: Arc<AtomicU64>,
     pub must_step_down: Arc<AtomicBool>,
+    pub is_stopping: Arc<AtomicBool>,
     pub may_found: Arc<AtomicBool>,
     /// Whether the log has committed that this process has its place.
     pub is_admitted: watch::Sender<bool>,

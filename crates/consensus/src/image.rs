@@ -108,6 +108,13 @@ impl Image {
         Some(entries.filter(|entry| entry.command.is_some()).count())
     }
 
+    /// Whether it is seen to have the last entry of another log.
+    pub fn continues(&self, other: &Image) -> bool {
+        let last = other.last();
+        self.term_at(last.index) == Some(last.term)
+            && self.entry(last.index).zip(other.entry(last.index)).is_none_or(|(ours, theirs)| ours == theirs)
+    }
+
     fn term_at(&self, index: u64) -> Option<RaftTerm> {
         if index == self.base.index { Some(self.base.term) } else { self.entry(index).map(|entry| entry.term) }
     }

@@ -101,6 +101,7 @@ async fn live<S: StateMachine>(
         *trust = Trust::SetAside(stand_in.into());
     }
     context.holders.send_modify(|holders| holders.recall(me, own.ballot.tenures.0));
+    let is_proven = !matches!(trust, Trust::Unproven);
     let (own, set_aside) = match trust {
         Trust::SetAside(stand_in) => (known.insert(Image::clone(stand_in)), Some(own)),
         Trust::Unproven | Trust::Proven => (known.insert(own), None),
@@ -111,7 +112,7 @@ async fn live<S: StateMachine>(
     let (image, tenure) = loop {
         let is_admitted = *admission.borrow_and_update();
         let Recovered { image, tenure, peers_last } =
-            inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
+            inbox.abstain(Some(own), recover::<S>(context, own, is_proven, disk.is_none())).await;
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
         check_place::<S>(context, &image, Config { takes_back: context.takes_back(), ..context.config.clone() })?;

@@ -31,6 +31,7 @@ mod remains;
 mod replica;
 mod rivals;
 mod seating;
+mod stall;
 mod tenure;
 mod tuning;
 mod wire;
@@ -69,6 +70,7 @@ pub struct Consensus<S: StateMachine> {
     is_disk_stalled: Arc<AtomicBool>,
     led_in: Arc<AtomicU64>,
     must_step_down: Arc<AtomicBool>,
+    is_stopping: Arc<AtomicBool>,
     may_found: Arc<AtomicBool>,
     is_admitted: watch::Sender<bool>,
 }
@@ -101,6 +103,7 @@ impl<S: StateMachine> Consensus<S> {
             is_disk_stalled: Arc::default(),
             led_in: Arc::default(),
             must_step_down: Arc::default(),
+            is_stopping: Arc::default(),
             is_admitted: Default::default(),
             has_absent_returned: Default::default(),
             holders: Default::default(),
@@ -115,6 +118,7 @@ impl<S: StateMachine> Consensus<S> {
         let is_disk_stalled = context.is_disk_stalled.clone();
         let led_in = context.led_in.clone();
         let must_step_down = context.must_step_down.clone();
+        let is_stopping = context.is_stopping.clone();
         let may_found = context.may_found.clone();
         let is_admitted = context.is_admitted.clone();
         let scrubbed = context.clone();
@@ -130,6 +134,7 @@ impl<S: StateMachine> Consensus<S> {
             is_disk_stalled,
             led_in,
             must_step_down,
+            is_stopping,
             may_found,
             is_admitted,
         }
@@ -188,6 +193,11 @@ impl<S: StateMachine> Consensus<S> {
         self.must_step_down.store(true, Relaxed);
     }
 
+    /// Says that this process is about to end. A frozen peer then loses its seat as soon as one that is lost, so that the next can recover.
+    pub fn prepare_to_stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
     /// Which replicas vote, by this one's log.
     pub fn seating(&self) -> Seating {
         *self.seating.borrow()
@@ -242,6 +252,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             is_disk_stalled: self.is_disk_stalled.clone(),
             led_in: self.led_in.clone(),
             must_step_down: self.must_step_down.clone(),
+            is_stopping: self.is_stopping.clone(),
             may_found: self.may_found.clone(),
             is_admitted: self.is_admitted.clone(),
         }

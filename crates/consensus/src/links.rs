@@ -9,7 +9,9 @@
 //! must also have the latest [tenures](crate::tenure).
 
 use std::future::poll_fn;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
+use std::time::Duration;
 
 use epochal_compat::Since;
 use futures::future::BoxFuture;
@@ -20,8 +22,9 @@ use raft::eraftpb::{self, MessageType};
 use crate::context::Context;
 use crate::lag::Lag;
 use crate::seating::{Contact, Seating};
+use crate::stall::Stall;
 use crate::tenure::{Holders, Tenure};
-use crate::tuning::{GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
+use crate::tuning::{FROZEN_PATIENCE, GREETING_TICKS, SLOW_LINK_RATIO, SLOW_LINK_TICKS, TICK, UNREACHABLE_TICKS};
 use crate::wire::{Envelope, Message, raft_id};
 
 pub struct Links<'a> {
@@ -29,6 +32,7 @@ pub struct Links<'a> {
     pub tenure: Tenure,
     tickets: Vec<Tickets>,
     lags: Vec<Lag>,
+    stalls: Vec<Stall>,
     /// When each peer last showed that it takes part.
     heard_at: Vec<Option<u64>>,
     /// What we tell the other peer of each, and what it has last told us.
@@ -65,6 +69,7 @@ impl<'a> Links<'a> {
             tenure,
             tickets,
             lags,
+            stalls: context.config.peers.iter().map(|_| Stall::default()).collect(),
             heard_at,
             hearsay: told.clone(),
             told,
@@ -125,6 +130,13 @@ impl<'a> Links<'a> {
             if is_news || self.ticks.is_multiple_of(GREETING_TICKS) {
                 self.post(peer, Vec::new());
             }
+            let patience = self.context.config.vacate_after;
+            let may_lose_seat = self.excluded.is_none() && (self.stalls[peer].is_frozen || !self.lags[peer].is_gone);
+            if may_lose_seat && (patience / 2..patience * FROZEN_PATIENCE).contains(&self.silence(peer)) {
+                self.stalls[peer].look(self.context, peer);
+            } else {
+                self.stalls[peer] = Stall::default();
+            }
         }
         self.ticks += 1;
     }
@@ -146,16 +158,24 @@ impl<'a> Links<'a> {
         }
     }
 
+    fn silence(&self, peer: usize) -> Duration {
+        TICK.mul_f64((self.ticks - self.heard_at[peer].unwrap_or(0)) as f64)
+    }
+
+    /// Whether a silent peer keeps its seat for now. It does not if this replica or the other is about to stop, and must come back.
+    fn is_waited_for(&self, peer: usize) -> bool {
+        self.stalls[peer].is_frozen && self.hearsay[peer] != Contact::Silent && !self.context.is_stopping.load(Relaxed)
+    }
+
     fn contact(&self, peer: usize) -> Contact {
-        let silence = self.ticks - self.heard_at[peer].unwrap_or(0);
         let is_recent = |tick: Option<u64>| tick.is_some_and(|tick| self.ticks - tick <= 2 * GREETING_TICKS);
-        if self.lags[peer].is_gone && !self.only_collects(peer) {
+        if self.lags[peer].is_gone && !self.only_collects(peer) && !self.is_waited_for(peer) {
             Contact::Silent
         } else if is_recent(self.heard_at[peer]) {
             // An envelope may have been held up for long. To give a seat back on that alone would keep the other two from restarting.
             let is_reached = is_recent(self.lags[peer].answered_at) || self.context.courier.is_collecting(peer);
             if is_reached || self.excluded != Some(peer) { Contact::Heard } else { Contact::Unsure }
-        } else if TICK.mul_f64(silence as f64) >= self.context.config.vacate_after {
+        } else if self.silence(peer) >= self.context.config.vacate_after && !self.is_waited_for(peer) {
             Contact::Silent
         } else {
             Contact::Unsure
@@ -205,8 +225,10 @@ impl<'a> Links<'a> {
     pub async fn news(&mut self) -> Option<(usize, SnapshotStatus)> {
         poll_fn(|context| {
             for peer in self.context.others() {
+                self.stalls[peer].poll(context);
                 if self.lags[peer].poll_failure(self.ticks, context).is_ready() {
                     match self.lags[peer].is_gone {
+                        true if self.stalls[peer].is_frozen => {}
                         true => self.heard_at[peer] = None,
                         // A connection has broken. The next call shows whether another can be made.
                         false => self.post(peer, Vec::new()),

@@ -21,12 +21,14 @@
 //! [tenure](crate::tenure), which the same two rounds claim.
 //!
 //! One peer is enough if the better of its log and ours has the other's [seat](crate::seating) vacant. Our own log alone
-//! does not show that, since the seat may have been given back after an older copy was made. If we or that peer have no vote,
+//! does not show that, since the seat may have been given back after an older copy was made. Nor does a log that may be a
+//! [copy's](strangers), if the other disk knows nothing of that vacancy. If we or that peer have no vote,
 //! an operator's word to it that the other is lost for good goes for us too. An empty disk there would tell us no more.
 //!
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.
 
+mod strangers;
 pub mod vetting;
 
 use std::collections::BTreeMap;
@@ -45,6 +47,7 @@ use crate::machine::StateMachine;
 use crate::seating::Seating;
 use crate::tenure::{Holders, Tenure, Tenures};
 use crate::wire::{Fence, Knock, Report, Survey, raft_id};
+use strangers::is_vacancy_in_doubt;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A survey carries the survivor's whole image, so it is not repeated eagerly.
@@ -63,8 +66,8 @@ pub struct Recovered {
     pub peers_last: u64,
 }
 
-/// Recovers, given the image on our disk. Waits for as long as there is an [`Obstacle`].
-pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged: bool) -> Recovered {
+/// Recovers, given the image on our disk, which `is_proven` not to be a copy's or may be one. Waits for as long as there is an [`Obstacle`].
+pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_proven: bool, is_damaged: bool) -> Recovered {
     let config = &context.config;
     // Whatever the operator says, an empty disk is known to have forgotten.
     let absent = context.absent().filter(|_| own.ballot.term > 0);
@@ -77,11 +80,13 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
             None => tokio::select! {
                 biased;
                 heard = hear(context, own, &successors, absent) => heard,
-                heard = hear_all_but_vacant(context, own, &successors) => heard,
+                heard = hear_all_but_vacant(context, own, is_proven, &successors) => heard,
             },
         };
         let is_vacant = |peer| image.seating().0 == Seating::Vacant(peer);
-        if impostor.take().is_some_and(|peer| !is_vacant(peer)) {
+        if let Some(peer) = impostor.take()
+            && (!is_vacant(peer) || finds_vacancy_in_doubt(context, own, is_proven, &successors, peer).await)
+        {
             continue;
         }
         let can_do_without = |&peer: &usize| is_vacant(peer) && surveyed.len() > 1;
@@ -206,9 +211,14 @@ async fn hear(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>
 }
 
 /// Returns only if one peer has been found silent, and the other shows that we can do without it.
-async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>) -> Heard {
+async fn hear_all_but_vacant(
+    context: &Context,
+    own: &Image,
+    is_proven: bool,
+    successors: &BTreeMap<usize, Peer>,
+) -> Heard {
     // The peer that is found silent first may be the other survivor, so neither attempt may wait for the other.
-    let attempts = context.others().map(|peer| hear_without_vacant(context, own, successors, peer));
+    let attempts = context.others().map(|peer| hear_without_vacant(context, own, is_proven, successors, peer));
     match FuturesUnordered::from_iter(attempts).next().await {
         Some(heard) => heard,
         None => std::future::pending().await,
@@ -216,10 +226,18 @@ async fn hear_all_but_vacant(context: &Context, own: &Image, successors: &BTreeM
 }
 
 /// The same, if it is this peer.
-async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeMap<usize, Peer>, peer: usize) -> Heard {
+async fn hear_without_vacant(
+    context: &Context,
+    own: &Image,
+    is_proven: bool,
+    successors: &BTreeMap<usize, Peer>,
+    peer: usize,
+) -> Heard {
+    let is_lost = |reports: &BTreeMap<usize, Report>| {
+        own.ballot.term > 0 && reports.values().any(|it| it.term > 0 && it.lost_peer.0 == Some(peer))
+    };
     let is_spared = |seating: Seating, reports: &BTreeMap<usize, Report>| {
-        let is_lost = own.ballot.term > 0 && reports.values().any(|it| it.term > 0 && it.lost_peer.0 == Some(peer));
-        seating == Seating::Vacant(peer) || is_lost && seating.excluded().is_some_and(|seat| seat != peer)
+        seating == Seating::Vacant(peer) || is_lost(reports) && seating.excluded().is_some_and(|seat| seat != peer)
     };
     loop {
         // A peer that answers is heard in any case, since its disk may be the second that is empty.
@@ -232,6 +250,9 @@ async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeM
             sleep(PAUSE_WITHOUT_VACANCY).await;
             continue;
         }
+        if !is_lost(&reports) && finds_vacancy_in_doubt(context, own, is_proven, successors, peer).await {
+            continue;
+        }
         let heard = hear(context, own, successors, Some(peer)).await;
         if is_spared(heard.image.seating().0, &heard.reports) {
             if silent_at.elapsed() > SILENCE {
@@ -242,6 +263,37 @@ async fn hear_without_vacant(context: &Context, own: &Image, successors: &BTreeM
         drop(heard);
         sleep(PAUSE_WITHOUT_VACANCY).await;
     }
+}
+
+/// Whether the better of our log and a peer's has the third seat vacant, and may be a copy's. One that takes part is not.
+/// The report must be the answer to [`Survey::WHOLE`].
+fn doubts_vacancy(context: &Context, own: &Image, is_proven: bool, peer: usize, report: &Report) -> bool {
+    let is_in_doubt = |log: &Image, survivor| {
+        log.seating().0 == Seating::Vacant(context.third(peer)) && is_vacancy_in_doubt(log, survivor)
+    };
+    report.better.as_ref().is_some_and(|theirs| {
+        !is_proven && is_in_doubt(own, (peer, theirs))
+            || !report.takes_part.0 && is_in_doubt(theirs, (context.config.me, own))
+    })
+}
+
+/// Asks the other survivor whether that is so for this seat. If it is, that is the obstacle, and a pause has passed.
+async fn finds_vacancy_in_doubt(
+    context: &Context,
+    own: &Image,
+    is_proven: bool,
+    successors: &BTreeMap<usize, Peer>,
+    vacant: usize,
+) -> bool {
+    let survivor = context.third(vacant);
+    let (_, reports) = ask(context, own, successors, Some(vacant), &Survey::WHOLE).await;
+    let is_in_doubt = doubts_vacancy(context, own, is_proven, survivor, &reports[&survivor]);
+    drop(reports);
+    if is_in_doubt {
+        context.obstacle.send_replace(Some(Obstacle::DoubtfulVacancy(survivor)));
+        sleep(PAUSE_AFTER_SURVEY).await;
+    }
+    is_in_doubt
 }
 
 /// Returns when some round next finds that it waits for this peer alone.

@@ -17,12 +17,16 @@ use serde::{Deserialize, Serialize};
 const STRIDE: u64 = 1024;
 /// A seat is seldom taken away more often than this before it is claimed again.
 const USUAL_FORKS: u64 = 8;
+/// Claims are above this once no member can run a build of cluster version 9.
+pub const BEYOND_ANY_CLOCK: u64 = 1 << 60;
+/// The low bits of this build's nonces. Those of releases 0.9 and 0.10 are even.
+const MARK: u32 = 0b11;
 
 /// One process's hold on a seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
     number: u64,
-    /// Tells apart two processes that have chosen the same number. Theirs are even.
+    /// Tells apart two processes that have chosen the same number.
     nonce: u32,
 }
 
@@ -30,11 +34,32 @@ impl Tenure {
     /// No process has this one.
     pub const NOBODY: Tenure = Tenure { number: 0, nonce: 1 };
 
+    fn is_nobodys(self) -> bool {
+        self.nonce == Tenure::NOBODY.nonce
+    }
+
+    /// Whether this build has claimed it.
+    fn is_marked(self) -> bool {
+        self.nonce & MARK == MARK
+    }
+
     /// Whether a build of cluster version 9 has claimed it, or the tenure that forks have taken away. That numbers its claims by the
-    /// millisecond and not in strides, and does not sync them.
+    /// millisecond and not in strides, and does not sync them. One in a thousand is not seen so.
     fn is_by_the_clock(self) -> bool {
-        let forks = if self.nonce == Tenure::NOBODY.nonce { USUAL_FORKS } else { 0 };
-        self.number % STRIDE > forks
+        self.number % STRIDE > if self.is_nobodys() { USUAL_FORKS } else { 0 }
+    }
+
+    /// Whether its member may have changed builds between this claim and one with a lower number, and so have forgotten this.
+    fn may_be_forgotten_by(self, lower: Tenure) -> bool {
+        let is_of_another_build = match (self.is_nobodys(), lower.is_nobodys()) {
+            // To doubt the claim that follows every fork would make another, for ever.
+            (_, true) => false,
+            (true, false) => self.number - lower.number > USUAL_FORKS,
+            (false, false) => self.is_marked() != lower.is_marked(),
+        };
+        lower.number > 0
+            && self.number < BEYOND_ANY_CLOCK
+            && (is_of_another_build || self.is_by_the_clock() != lower.is_by_the_clock())
     }
 }
 
@@ -51,9 +76,7 @@ impl Tenures {
     /// A member that has only been upgraded, or has gone back, looks the same. So this goes only for a list that has other news too.
     fn is_suspect(self, earlier: Tenures) -> bool {
         let news = || self.0.into_iter().zip(earlier.0).filter(|(it, earlier)| it != earlier);
-        let is_of_another_build =
-            |(it, earlier): (Tenure, Tenure)| earlier.number > 0 && it.is_by_the_clock() != earlier.is_by_the_clock();
-        news().count() > 1 && news().any(is_of_another_build)
+        news().count() > 1 && news().any(|(it, earlier)| it.may_be_forgotten_by(earlier))
     }
 
     fn merge(self, other: Tenures) -> Tenures {
@@ -107,7 +130,7 @@ impl Holders {
     pub fn claim(&mut self, me: usize, nonce: Option<u32>, floor: u64) {
         if self.own.is_none() {
             let number = (self.known.0[me].number.max(floor) | (STRIDE - 1)).saturating_add(1);
-            let tenure = nonce.map(|nonce| Tenure { number, nonce: nonce << 1 });
+            let tenure = nonce.map(|nonce| Tenure { number, nonce: nonce << 2 | MARK });
             self.known.0[me] = tenure.unwrap_or(self.known.0[me]);
             self.own = Some(tenure.unwrap_or_default()).filter(|&own| own == self.known.0[me]);
         }
@@ -163,6 +186,21 @@ mod tests {
             let mut peer = peer;
             peer.learn(1, told);
             assert!(peer.known.follows(told) && peer.known.0[2] != told.0[2] && peer.own.is_some());
+        }
+    }
+
+    #[test]
+    fn nor_does_it_if_its_number_happens_to_be_one_of_this_builds() {
+        let peer = claimant(1, 1, &claimant(2, 1, &claimant(0, 1, &Holders::default())));
+        let replaced = claimant(2, 2, &peer).known;
+        for forgotten in [Tenure { number: 9 * STRIDE, nonce: 2 }, Tenure { number: 9 * STRIDE + 1, ..Tenure::NOBODY }]
+        {
+            let mut peer = peer;
+            peer.learn(1, Tenures([forgotten, replaced.0[1], replaced.0[2]]));
+            assert!(peer.known.0[2].is_nobodys());
+            let claimed_anew = claimant(2, 3, &claimant(0, 3, &peer)).known;
+            peer.learn(1, claimed_anew);
+            assert_eq!(peer.known, claimed_anew);
         }
     }
 

@@ -300,9 +300,7 @@ fn such_a_disk_gives_no_wrong_answer_though_other_members_restart_with_it() {
     }
 }
 
-/// journal/cluster-changes/copies-of-a-cluster.md says why this is open.
 #[test]
-#[should_panic(expected = "the members did not meet after a power cut")]
 fn the_cluster_comes_back_once_such_a_disk_is_gone() {
     play_with(PREVIOUS_BUILD, async |members| {
         take_in_a_disk_of_version_9(members, 4, 0..3).await;

@@ -32,6 +32,8 @@ enum Safeguard {
     LateFencesTellNothing,
     /// `Tenures::is_suspect`: a claim is not taken for later than one of the other build, if its list has other news too.
     OldClaimsAreSuspect,
+    /// `Tenure::is_marked`: this build's claims are known by a mark, and not only by their numbers.
+    Marks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,6 +62,8 @@ struct Tenure {
     number: u8,
     /// Zero for a founder, and otherwise for nobody.
     nonce: u8,
+    /// This build has claimed it.
+    is_marked: bool,
 }
 
 type Tenures = [Tenure; 3];
@@ -142,11 +146,18 @@ fn follows(later: Tenures, earlier: Tenures) -> bool {
     THREE.iter().all(|&seat| later[seat] == earlier[seat] || later[seat].number > earlier[seat].number)
 }
 
-fn is_suspect(later: Tenures, earlier: Tenures) -> bool {
+fn is_suspect(later: Tenures, earlier: Tenures, has_marks: bool) -> bool {
     let is_by_the_clock = |it: Tenure| it.number % STRIDE > if it.nonce == 0 { USUAL_FORKS } else { 0 };
+    let may_be_forgotten = |(it, earlier): (Tenure, Tenure)| {
+        let is_of_another_build = match (it.nonce, earlier.nonce) {
+            (_, 0) => false,
+            (0, _) => it.number - earlier.number > USUAL_FORKS,
+            _ => it.is_marked != earlier.is_marked,
+        };
+        earlier.number > 0 && (is_by_the_clock(it) != is_by_the_clock(earlier) || has_marks && is_of_another_build)
+    };
     let news = || later.into_iter().zip(earlier).filter(|(it, earlier)| it != earlier);
-    news().count() > 1
-        && news().any(|(it, earlier)| earlier.number > 0 && is_by_the_clock(it) != is_by_the_clock(earlier))
+    news().count() > 1 && news().any(may_be_forgotten)
 }
 
 impl Process {
@@ -219,13 +230,13 @@ impl Succession {
 
     fn learn(&self, state: &mut State, process: usize, told: Tenures) {
         let it = &mut state.processes[process];
-        let is_later =
-            follows(told, it.known) && !(is_suspect(told, it.known) && self.has(Safeguard::OldClaimsAreSuspect));
+        let is_later = follows(told, it.known)
+            && !(is_suspect(told, it.known, self.has(Safeguard::Marks)) && self.has(Safeguard::OldClaimsAreSuspect));
         let is_void = !is_later && !follows(it.known, told) && self.has(Safeguard::ForksAreVoid);
         it.known = THREE.map(|seat| {
             let (told, known) = (told[seat], it.known[seat]);
             let later = if told.number > known.number { told } else { known };
-            if is_void && told != known { Tenure { number: later.number + 1, nonce: 0 } } else { later }
+            if is_void && told != known { Tenure { number: later.number + 1, ..Tenure::default() } } else { later }
         });
         if it.own != Some(it.known[seat_of(process)]) {
             it.give_up();
@@ -264,14 +275,12 @@ impl Succession {
             }
             state.claims += 1;
             let it = &mut state.processes[process];
-            it.known[me] = Tenure { number: (it.known[me].number + 1).next_multiple_of(STRIDE), nonce: state.claims };
             let is_forgotten = process == 0 && std::mem::take(&mut state.is_old_claim_to_come);
-            if is_forgotten {
-                it.known[me].number = FAST_CLOCK;
-            }
-            if process == 0 && self.change == Some(if is_forgotten { Change::Upgrade } else { Change::GoingBack }) {
-                it.known[me].number += STRIDE / 2;
-            }
+            // A claim of 0.9 may have any number, so here it has one that this build might have chosen.
+            let number = if is_forgotten { FAST_CLOCK } else { (it.known[me].number + 1).next_multiple_of(STRIDE) };
+            let is_old =
+                process == 0 && self.change == Some(if is_forgotten { Change::Upgrade } else { Change::GoingBack });
+            it.known[me] = Tenure { number, nonce: state.claims, is_marked: !is_old };
             if !is_forgotten && self.has(Safeguard::ClaimsAreSaved) {
                 it.disk = it.known;
             }
@@ -510,6 +519,12 @@ fn so_does_one_that_it_forgot_before_it_was_upgraded() {
 #[should_panic(expected = "a fork is hidden")]
 fn and_one_that_it_forgot_by_going_back() {
     assert_two_restarts_hide_no_fork(Some(Safeguard::OldClaimsAreSuspect), Some(Change::GoingBack));
+}
+
+#[test]
+#[should_panic(expected = "a fork is hidden")]
+fn the_number_of_such_a_claim_does_not_always_give_it_away() {
+    assert_two_restarts_hide_no_fork(Some(Safeguard::Marks), Some(Change::Upgrade));
 }
 
 #[test]

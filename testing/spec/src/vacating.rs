@@ -30,6 +30,16 @@ enum Safeguard {
 #[derive(Debug)]
 struct Vacating {
     without: Option<Safeguard>,
+    /// A design that has not been built: other nodes note that a survivor has stood a vacancy down, and are asked by any recovery from one peer.
+    witnesses: Option<Witnesses>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Witnesses {
+    /// Most of three further nodes, of which none loses its disk.
+    Apart,
+    /// The members' own machines, as in a cluster of three. One of the two that have noted it is the vacant seat, which is not asked.
+    OnTheMembers,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -54,6 +64,8 @@ struct State {
     members: [Member; 3],
     /// One member's disk as it once was.
     copy: (usize, Disk),
+    /// The member that has overruled a vacancy, and its log then.
+    witnessed: Option<(usize, Log)>,
     committed: Log,
     is_forked: bool,
 }
@@ -191,8 +203,10 @@ impl Model for Vacating {
                 let Disk { term, log } = disk(leader);
                 let Seating::Vacant(seat) = log.last().seating else { return None };
                 let is_settled = term == 1 && members[leader].role == Role::Leading(log.len);
-                require(!self.has(Safeguard::NoStandIn) && is_settled && last.takes_part(seat.into()))?;
+                let may_overrule = !self.has(Safeguard::NoStandIn) || self.witnesses.is_some();
+                require(may_overrule && is_settled && last.takes_part(seat.into()))?;
                 members[leader].disk.log = log.with(Entry { term, seating: Seating::Full, ..log.last() })?;
+                state.witnessed = self.witnesses.map(|_| (leader, members[leader].disk.log));
             }
             Step::CopyDisk(m) => state.copy = (m, disk(m)),
             Step::Restart(m) => members[m].role = Role::Recovering,
@@ -202,6 +216,7 @@ impl Model for Vacating {
                 require(is_empty || last.copy.0 == m)?;
                 let disk = if is_empty { Disk::default() } else { last.copy.1 };
                 members[m] = Member { role: Role::Recovering, disk, has_forgotten: true };
+                state.witnessed.take_if(|(it, _)| *it == m && self.witnesses == Some(Witnesses::OnTheMembers));
             }
             Step::RecoverFromBoth(m) => {
                 require(!last.takes_part(m))?;
@@ -211,6 +226,7 @@ impl Model for Vacating {
                 let best = disk(member).best_of(disk(peer));
                 let witness = if self.has(Safeguard::BetterLogDecides) { best } else { disk(member) };
                 require(!last.takes_part(member) && witness.log.has_vacated(3 - member - peer))?;
+                require(last.witnessed.is_none_or(|(_, overruled)| best.log.contains(&overruled)))?;
                 members[member] = Member { disk: best, ..Member::default() };
             }
         }
@@ -240,7 +256,7 @@ impl Model for Vacating {
 
 #[test]
 fn holds() {
-    assert_holds(Vacating { without: None }.checker().threads(2));
+    assert_holds(Vacating { without: None, witnesses: None }.checker().threads(2));
 }
 
 #[test]
@@ -248,6 +264,12 @@ fn breaks_without_any_one_safeguard() {
     use Safeguard::*;
     let on_the_way = [SuspendedOnTheWayOut, SuspendedOnTheWayBack, OwnTermFirst];
     for safeguard in on_the_way.into_iter().chain([BetterLogDecides, AcknowledgementsIgnored, NoStandIn]) {
-        assert_breaks(Vacating { without: Some(safeguard) }, NOT_LOST);
+        assert_breaks(Vacating { without: Some(safeguard), witnesses: None }, NOT_LOST);
     }
+}
+
+#[test]
+fn a_vacant_seat_could_stand_in_before_witnesses_but_not_in_a_cluster_of_three() {
+    assert_holds(Vacating { without: None, witnesses: Some(Witnesses::Apart) }.checker().threads(2));
+    assert_breaks(Vacating { without: None, witnesses: Some(Witnesses::OnTheMembers) }, NOT_LOST);
 }

@@ -13,6 +13,8 @@
 //! A peer that takes no part has applied nothing, so then it is our [receipt](crate::Config::receipt) that tells. We let nobody recover until
 //! we have seen the logs that they would choose from, and the better ones have it.
 //!
+//! Nor is a log shown that is [strange](super::strangers) to both of the other disks, or whose vacancy is in doubt while that seat is silent.
+//!
 //! `testing/spec/src/vetting.rs` is the model.
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -21,7 +23,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
-use super::{PAUSE_AFTER_SURVEY, RETRY_PAUSE, SILENCE};
+use super::strangers::is_strange_to;
+use super::{PAUSE_AFTER_SURVEY, RETRY_PAUSE, SILENCE, doubts_vacancy};
 use crate::context::{Config, Context, Obstacle};
 use crate::image::Image;
 use crate::machine::StateMachine;
@@ -35,6 +38,8 @@ enum Word {
         /// Whether the better of its log and ours has the other peer's seat vacant. Its own does not bear that out.
         is_third_vacant: bool,
     },
+    /// The better of its log and ours has the other peer's seat vacant, and that is in doubt.
+    DoubtfulVacancy,
     /// It takes no part, and its log would win, though that lacks our receipt. It holds what the state machine says of that.
     LacksReceipt(String),
     /// It takes part, and the other peer has a vote by its log.
@@ -47,52 +52,79 @@ enum Word {
     Suffices,
 }
 
+/// What a peer's disk says of our log.
+#[derive(Clone, Copy, PartialEq)]
+enum Likeness {
+    Plausible,
+    Strange,
+    /// It is strange, and might take the place of entries that the peer has applied.
+    Refuted,
+}
+
 /// What is to stand in for our own image. `None` if that may be needed, or can do no harm.
 pub async fn vet<S: StateMachine>(context: &Context, own: &Image) -> Option<Image> {
     let ask = async |peer: usize, pause: Duration| {
         sleep(pause).await;
-        (peer, hear::<S>(context, own, peer).await)
+        let report = context.rpc.call_bulk(&context.config.peers[peer], &Survey::WHOLE).await;
+        let Ok(report) = report else { return (peer, Word::Silence, Likeness::Plausible) };
+        let likeness = compare::<S>(context, own, peer, report.as_ref()).await;
+        (peer, hear::<S>(context, own, peer, report).await, likeness)
     };
     let mut calls: FuturesUnordered<_> = context.others().map(|peer| ask(peer, Duration::ZERO)).collect();
-    let (began, mut words) = (Instant::now(), BTreeMap::new());
-    loop {
+    let (began, mut words, mut likenesses) = (Instant::now(), BTreeMap::new(), BTreeMap::new());
+    let outcome = loop {
         if let Ok(answer) = timeout(SILENCE, calls.next()).await {
-            let (peer, word) = answer?;
+            let (peer, word, likeness) = answer?;
             calls.push(ask(peer, if matches!(word, Word::Silence) { RETRY_PAUSE } else { 2 * PAUSE_AFTER_SURVEY }));
             // A dispute stands until that peer says otherwise.
             if !matches!((&word, words.get(&peer)), (Word::Silence, Some(Word::Disputes))) {
                 words.insert(peer, word);
+                likenesses.insert(peer, likeness);
             }
         }
         let find = |is_it: fn(&Word) -> bool| words.iter().find(|(_, word)| is_it(word)).map(|(&peer, _)| peer);
         let is_silent = |peer: &usize| words.get(peer).is_none_or(|word| matches!(word, Word::Silence));
         let (silent, is_late) = (Vec::from_iter(context.others().filter(is_silent)), began.elapsed() >= SILENCE);
+        let strangers = likenesses.values().filter(|&&it| it != Likeness::Plausible).count();
         // A peer that takes no part may be waiting for us. But the other is given a moment, since it may be the one that votes.
         let is_awaited = (words.len() == 2 || is_late)
             && (find(|it| matches!(it, Word::TakesNoPart { is_third_vacant: true })).is_some()
-                || find(|it| matches!(it, Word::TakesNoPart { .. })).is_some() && context.config.receipt.is_empty());
+                || find(|it| matches!(it, Word::TakesNoPart { .. })).is_some()
+                    && context.config.receipt.is_empty()
+                    && strangers == 0);
         let objection = words.values().find_map(|it| if let Word::LacksReceipt(it) = it { Some(it) } else { None });
-        let obstacle = match (find(|it| matches!(it, Word::Disputes)), objection) {
-            _ if find(|it| matches!(it, Word::Suffices)).is_some() => break,
+        let refuter = likenesses.iter().find(|&(_, &it)| it == Likeness::Refuted).map(|(&peer, _)| peer);
+        let obstacle = match (find(|it| matches!(it, Word::Disputes)).or(refuter), objection) {
+            _ if find(|it| matches!(it, Word::Suffices)).is_some() => break None,
+            _ if let Some(reports) = reports_of_a_majority(&words) => break stand_in(context, own, reports),
             (Some(peer), _) => Obstacle::Disputed(peer),
             (None, Some(objection)) => Obstacle::Objection(objection.clone()),
-            _ if silent.is_empty() || is_awaited => break,
+            _ if strangers == 2 => Obstacle::Stranger,
+            _ if silent.is_empty() || is_awaited => break None,
+            _ if let Some(peer) = find(|it| matches!(it, Word::DoubtfulVacancy)) => Obstacle::DoubtfulVacancy(peer),
             _ => Obstacle::Silent { peers: silent, has_state: own.ballot.term > 0 },
         };
         context.obstacle.send_replace(is_late.then_some(obstacle));
-    }
+    };
     context.obstacle.send_if_modified(|it| it.take_if(|it| !matches!(it, Obstacle::Silent { .. })).is_some());
-    stand_in(own, words)
+    outcome
 }
 
-async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize) -> Word {
-    let (place, third) = (&context.config.peers[peer], context.third(peer));
-    let Ok(report) = context.rpc.call_bulk(place, &Survey::WHOLE).await else {
-        return Word::Silence;
-    };
+async fn compare<S: StateMachine>(context: &Context, own: &Image, peer: usize, report: Option<&Report>) -> Likeness {
+    let Some(Report { better: Some(theirs), takes_part, .. }) = report else { return Likeness::Plausible };
+    match is_strange_to(own, (peer, theirs)) {
+        false => Likeness::Plausible,
+        true if takes_part.0 && is_disputed_by::<S>(context, own, peer, theirs).await => Likeness::Refuted,
+        true => Likeness::Strange,
+    }
+}
+
+async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize, report: Option<Report>) -> Word {
+    let third = context.third(peer);
     let theirs = report.as_ref().and_then(|it| it.better.as_ref());
     let best = theirs.filter(|it| it.last() > own.last()).unwrap_or(own);
-    let is_vacant = best.seating().0 == Seating::Vacant(third);
+    let is_in_doubt = report.as_ref().is_some_and(|it| doubts_vacancy(context, own, false, peer, it));
+    let is_vacant = best.seating().0 == Seating::Vacant(third) && !is_in_doubt;
     let is_waiting = report.as_ref().is_some_and(|it| !it.takes_part.0 && it.lost_peer.0.is_none());
     if let Some(objection) = theirs.filter(|_| is_waiting).and_then(|it| objection_to::<S>(context, own, it)) {
         return Word::LacksReceipt(objection);
@@ -106,8 +138,9 @@ async fn hear<S: StateMachine>(context: &Context, own: &Image, peer: usize) -> W
             true => Word::Agrees,
         },
         (_, Some(theirs)) if is_vacant && theirs.seating().0.excluded() == Some(third) => Word::Suffices,
+        _ if is_in_doubt => Word::DoubtfulVacancy,
         // It has yet to read its disk.
-        (None, _) if !context.config.receipt.is_empty() => Word::Silence,
+        (None, _) => Word::Silence,
         _ => Word::TakesNoPart { is_third_vacant: is_vacant },
     }
 }
@@ -136,17 +169,24 @@ async fn is_disputed_by<S: StateMachine>(context: &Context, own: &Image, peer: u
     !S::has_all_applied_by(peer, &own.snapshot().state, &theirs.snapshot().state, theirs.commands(), shared).await
 }
 
-/// The better of the peers' logs, if they could decide without us, and anybody might prefer ours to one of theirs.
-fn stand_in(own: &Image, words: BTreeMap<usize, Word>) -> Option<Image> {
-    let report_of = |(peer, word)| if let Word::Counts(report) = word { Some((peer, report)) } else { None };
-    let reports: [_; 2] = Vec::from_iter(words.into_iter().filter_map(report_of)).try_into().ok()?;
+/// Those of both peers, if they could decide without us.
+fn reports_of_a_majority(words: &BTreeMap<usize, Word>) -> Option<[&Report; 2]> {
+    let reports =
+        words.iter().filter_map(|(&peer, it)| if let Word::Counts(it) = it { Some((peer, it)) } else { None });
+    let reports: [_; 2] = Vec::from_iter(reports).try_into().ok()?;
     let known = reports[0].1.holders().known;
     let are_current =
         reports.iter().all(|(peer, it)| it.holders().known == known && it.holders().own == Some(known.0[*peer]));
-    if !are_current || reports.iter().all(|(_, it)| it.last > own.last()) {
+    are_current.then(|| reports.map(|(_, report)| &**report))
+}
+
+/// The better of their logs, if anybody might prefer ours to one of theirs. One that was written with these very peers is no copy's.
+fn stand_in(context: &Context, own: &Image, reports: [&Report; 2]) -> Option<Image> {
+    let (saved, known) = (own.ballot.tenures.0, reports[0].holders().known);
+    if reports.iter().all(|it| it.last > own.last()) || context.others().all(|peer| saved.0[peer] == known.0[peer]) {
         return None;
     }
-    let mut image = reports.into_iter().filter_map(|(_, it)| it.better).max_by_key(Image::last)?;
+    let mut image = reports.into_iter().filter_map(|it| it.better.as_ref()).max_by_key(|it| it.last())?.clone();
     image.ballot = own.ballot;
     Some(image)
 }

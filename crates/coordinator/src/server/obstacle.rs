@@ -54,6 +54,23 @@ impl Coordinator {
                  successor. Delete nothing, since either may hold the only whole log",
                 peer = address(peer)
             ),
+            Obstacle::Stranger => format!(
+                "the coordinator's member at {me} takes no part, since its log has gone on with other processes than its peers' \
+                 disks know of. Either its directory has been in a copy of this cluster: then put its own back, or stop it and \
+                 move that one aside. Or both of theirs are older copies: then put one of their latest back. Delete nothing, \
+                 since any of them may hold the only whole log"
+            ),
+            Obstacle::DoubtfulVacancy(peer) => {
+                let silent = (0..self.members.len()).find(|seat| ![self.me, peer].contains(seat))?;
+                format!(
+                    "the coordinator's member at {me} waits for {third}. Only the better of its log and that at {peer} has this \
+                     seat vacant, so either that directory has been in a copy of this cluster, or the other is an older copy. \
+                     Start {third} with its disk, or put the right directory back. If one is certainly an older copy, it will \
+                     do to stop its node, move it aside, and start that with an empty one. Delete nothing",
+                    third = address(silent),
+                    peer = address(peer)
+                )
+            }
             Obstacle::Objection(reason) => {
                 format!("the coordinator's member at {me} lets no peer recover, since {reason}")
             }

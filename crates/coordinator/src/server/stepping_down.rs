@@ -21,6 +21,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(50);
 impl Coordinator {
     /// Prepares for this member's stop. If it leads, it has another take over, and waits a moment for that.
     pub async fn hand_over(&self) {
+        self.consensus.prepare_to_stop();
         let deadline = Instant::now() + MAX_RESEATING;
         let mut is_settled = timeout_at(deadline, self.until_seats_are_settled()).await.is_ok();
         if self.leader() == Some(self.me) && self.members.len() > 1 {

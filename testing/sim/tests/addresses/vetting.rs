@@ -1,7 +1,8 @@
 //! A member whose disk no peer vouches for. It may be a copy's, or the peer may be a machine that was replaced.
 
-use super::{DECADES, Members, SECOND, ZONES, cut, play_with};
+use super::{DECADES, Members, SECOND, ZONES, cut, play, play_with};
 use epochal_compat::{ClusterVersion, Supported};
+use epochal_platform::sim::DiskCopy;
 use epochal_sim::PREVIOUS_BUILD;
 use tokio::time::sleep;
 
@@ -247,26 +248,110 @@ fn nor_does_a_copys_disk_make_a_majority_with_the_member_that_returns_to_the_vac
     }
 }
 
-/// An open bug. The two that run are then just as they would be in the copy, had c1 been given an older disk there.
+/// Beside the vacant seat of c1, a1 gets its disk from a copy that has vacated the seat of b1. That alone has `shop`.
+async fn let_a_copy_vacate_the_voter(members: &mut Members) -> DiskCopy {
+    let world = members.world.clone();
+    world.machine("c").kill();
+    sleep(10 * SECOND).await;
+    // Without tokens, a copy that could reach its original would refuse to start.
+    cut(&world, &["x", "y", "z"], &ZONES);
+    let copies = super::let_a_copy_get_ahead(members).await;
+    world.machine("y").kill();
+    sleep(10 * SECOND).await;
+    copies.machines.iter().for_each(|machine| world.machine(machine).kill());
+    members.gateway(1).create("shop").await.unwrap();
+    sleep(4 * SECOND).await;
+    world.machine("a").kill();
+    let own = world.machine("a").copy_disk();
+    world.machine("a").restore_disk(&world.machine("x").copy_disk());
+    own
+}
+
+/// The two that run are just as they would be in the copy, had c1 been given an older disk there. So they wait.
 #[test]
-#[should_panic(expected = "left: Ok(false)")]
 fn nor_does_one_whose_log_has_vacated_the_seat_of_a_voter_that_is_down() {
-    play_with(Supported::BUILD, async |members| {
-        let world = members.world.clone();
-        world.machine("c").kill();
-        sleep(10 * SECOND).await;
-        let copies = super::let_a_copy_get_ahead(members).await;
-        world.machine("y").kill();
-        sleep(10 * SECOND).await;
-        copies.machines.iter().for_each(|machine| world.machine(machine).kill());
-        members.gateway(1).create("shop").await.unwrap();
-        sleep(4 * SECOND).await;
-        ["a", "b"].iter().for_each(|machine| world.machine(machine).kill());
-        world.machine("a").restore_disk(&world.machine("x").copy_disk());
+    for (build, is_frozen) in [Supported::BUILD, WITHOUT_STAMPS].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        play_with(build, async |members| {
+            let (own, b) = (let_a_copy_vacate_the_voter(members).await, members.world.machine("b"));
+            if is_frozen {
+                b.freeze()
+            } else {
+                b.kill()
+            }
+            [2, 0].into_iter().for_each(|seat| members.start(seat, false));
+            for seat in [0, 2].repeat(20) {
+                sleep(SECOND).await;
+                assert_ne!(members.gateway(seat).sees("shop").await, Ok(false));
+            }
+            members.assert_obstacle(2, "has this seat vacant").await;
+            if is_frozen {
+                b.thaw()
+            } else {
+                members.start(1, false)
+            }
+            members.assert_shop_is_never_denied().await;
+
+            members.world.machine("a").restore_disk(&own);
+            members.start(0, false);
+            members.await_serving("with the right disk").await;
+            assert_eq!(members.gateway(2).sees("shop").await, Ok(true));
+        });
+    }
+}
+
+/// The voter's log is the better one, so it has nothing against the copy's.
+#[test]
+fn nor_if_the_voter_dies_once_the_others_have_been_vetted() {
+    play(async |members| {
+        let (own, world) = (let_a_copy_vacate_the_voter(members).await, members.world.clone());
+        let stray = world.machine("a").copy_disk();
+        world.machine("a").restore_disk(&own);
+        for _ in 0..8 {
+            (0..2).for_each(|seat| members.start(seat, false));
+            sleep(10 * SECOND).await;
+        }
+        let own = world.machine("a").copy_disk();
+        world.machine("a").restore_disk(&stray);
+        // Neither gets as far as the voter's log.
+        members.part(&[&["a", "b"], &["c"]]);
         [2, 0].into_iter().for_each(|seat| members.start(seat, false));
+        sleep(SECOND / 2).await;
+        members.part(&[&["c", "b"], &["a"]]);
+        sleep(2 * SECOND).await;
+        world.machine("b").kill();
+        world.heal();
         for seat in [0, 2].repeat(20) {
             sleep(SECOND).await;
             assert_ne!(members.gateway(seat).sees("shop").await, Ok(false));
         }
+        world.machine("a").restore_disk(&own);
+        (0..2).for_each(|seat| members.start(seat, false));
+        members.await_serving("with the right disk").await;
+        assert_eq!(members.gateway(2).sees("shop").await, Ok(true));
     });
+}
+
+#[test]
+fn an_older_disk_that_looks_just_so_waits_for_the_third_member_or_gives_way_to_an_empty_one() {
+    for is_emptied in [false, true] {
+        play(async |members| {
+            let (world, b) = (members.world.clone(), members.world.machine("b"));
+            let older = b.copy_disk();
+            members.start(1, false);
+            members.await_serving("after a restart").await;
+            world.machine("c").kill();
+            members.gateway(0).create("shop").await.unwrap();
+            sleep(5 * SECOND).await;
+            b.restore_disk(&older);
+            (0..2).for_each(|seat| members.start(seat, false));
+            members.assert_shop_is_never_denied().await;
+            members.assert_obstacle(0, "has this seat vacant").await;
+            if is_emptied {
+                b.wipe();
+            }
+            members.start(if is_emptied { 1 } else { 2 }, false);
+            sleep(15 * SECOND).await;
+            assert_eq!(members.gateway(1).sees("shop").await, Ok(true));
+        });
+    }
 }
