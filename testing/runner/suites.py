@@ -90,7 +90,9 @@ def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> lis
             return [Job(suite, [*WITH_OWN_NETWORK, *script("shadow/run", old, "--upgrade-from", old, "--stages", *size, "--seed", str(seed))], 360)]
         case "succession":
             command = script("succession/run", "--upgrade-from", program_of(LAST_RELEASE), "--seed", str(seed))
-            return [Job(suite, [*WITH_OWN_NETWORK, *command], 300)]
+            weed = os.environ.get("EPOCHAL_WEED") or from_conda("weed", "seaweedfs=4.18", tools)
+            on_s3 = [*WITH_OWN_NETWORK, *script("succession/run", "--s3", "--seed", str(seed))]
+            return [Job(suite, [*WITH_OWN_NETWORK, *command], 300), Job(f"{suite}-s3", on_s3, 400, environment={"EPOCHAL_WEED": weed})]
         case "differential":
             command = [str(ROOT / "testing/differential/run"), "--seed", str(seed)]
             return [Job(suite, command, 180, share=0.5, environment={"EPOCHAL": program, "PORT": str(port)})]
@@ -98,5 +100,5 @@ def jobs_of(suite: str, program: str, seed: int, logs: Path, tools: Path) -> lis
             return [Job(suite, script("rest-suite/check", str(port + 300)), 90, share=0.25)]
         case "disaster":
             weed = os.environ.get("EPOCHAL_WEED") or from_conda("weed", "seaweedfs=4.18", tools)
-            return [Job(suite, [*WITH_OWN_NETWORK, *script("disaster/run")], 180, share=0.5, environment={"EPOCHAL_WEED": weed, "SEED": str(seed)})]
+            return [Job(suite, [*WITH_OWN_NETWORK, *script("disaster/run")], 300, share=0.5, environment={"EPOCHAL_WEED": weed, "SEED": str(seed), "CUTS": "1"})]
     raise ValueError(suite)

@@ -1,0 +1,1 @@
+../reproducers/shared/cuts.py
