@@ -2,6 +2,7 @@
 """Measures a follower and a restore, on clusters of its own, which share the cores that it may use.
 
     follower.py follow LISTINGS EDIT_RATE SECONDS   the lag under edits, then a planned switch, its return, and a forced promotion
+    follower.py lag LISTINGS EDIT_RATE SECONDS      only the lag
     follower.py restore LISTINGS                    a restore beside a load of the same listings, and a replay of 20 s of edits
 
 With EPOCHAL_WEED, the repository is in that SeaweedFS, 80 ms away. Otherwise it is a folder. BIN has the programs, DIR takes the
@@ -9,6 +10,7 @@ data, NODES is the size of each cluster, and PORT the first of 100 ports. It exi
 """
 import asyncio
 import bisect
+import functools
 import http.client
 import itertools
 import json
@@ -30,6 +32,8 @@ PORT, NODES = int(os.environ.get("PORT", "9200")), int(os.environ.get("NODES", "
 WEED = os.environ.get("EPOCHAL_WEED")
 CORES = sorted(os.sched_getaffinity(0))
 ROUND_TRIP, MAX_LAG, MAX_PAUSE, MAX_RESTORE = 0.08, 3.0, 10.0, 1.25
+# For the referee to read its state, in seconds.
+HEAD_START = 10
 REPLICATION = "/_plugins/_replication/_all"
 
 
@@ -72,8 +76,8 @@ class Cluster:
     def referee(self, *words: object) -> str:
         return run(f"{BIN}/referee", *words, "--urls", self.urls, "--state", f"{DIR}/state")
 
-    def edit(self, rate: str, seconds: object) -> Any:
-        return json.loads(self.referee("run", "--rate", 20, "--edit-rate", rate, "--seconds", seconds, "--check", 20, "--idempotency-keys"))
+    def edit(self, rate: str, seconds: object, *flags: object) -> Any:
+        return json.loads(self.referee("run", "--rate", 20, "--edit-rate", rate, "--seconds", seconds, "--check", 20, "--idempotency-keys", *flags))
 
 
 def run(*words: object) -> str:
@@ -151,8 +155,8 @@ def store() -> Iterator[None]:
         relay.kill()
 
 
-def lags_during(work: Callable[[], Any], source: Cluster, follower: Cluster) -> tuple[Any, list[float]]:
-    """For ten writes a second, the time from their acknowledgement until an answer of the follower has had them."""
+def lags_during(work: Callable[[], Any], source: Cluster, follower: Cluster) -> tuple[Any, list[tuple[float, float]]]:
+    """For ten writes a second, when they were acknowledged, and the time from then until an answer of the follower has had them."""
     written: list[tuple[int, float]] = []
     seen: list[tuple[int, float]] = []
     with ThreadPoolExecutor() as pool:
@@ -169,7 +173,13 @@ def lags_during(work: Callable[[], Any], source: Cluster, follower: Cluster) -> 
             status, answer = follower.ask("GET", "/probe/_count?min_epoch=0")
             seen.extend([(answer["epoch"], time.monotonic())] if status < 300 else [])
             time.sleep(0.02)
-    return working.result(), sorted(seen[bisect.bisect_left(seen, (epoch, 0))][1] - when for epoch, when in written)
+    return working.result(), [(when, seen[bisect.bisect_left(seen, (epoch, 0))][1] - when) for epoch, when in written]
+
+
+def percentiles(lags: list[tuple[float, float]], begin: float, end: float) -> list[float]:
+    """The median, the p99 and the longest."""
+    within = sorted(lag for when, lag in lags if begin <= when < end)
+    return [within[int(share * len(within))] for share in (0.5, 0.99)] + within[-1:]
 
 
 def switch(source: Cluster, follower: Cluster, *flags: str) -> tuple[float, bool]:
@@ -201,7 +211,7 @@ def switch(source: Cluster, follower: Cluster, *flags: str) -> tuple[float, bool
     return max(waits), follower.must("GET", f"/probe/_source/{name}")["n"] == len(waits) - 1
 
 
-def follow(stack: ExitStack, listings: str, rate: str, seconds: str) -> bool:
+def follow(stack: ExitStack, listings: str, rate: str, seconds: str, switches: bool = True) -> bool:
     halves = [CORES[: len(CORES) // 2], CORES[len(CORES) // 2 :]]
 
     def found(generation: int) -> Cluster:
@@ -214,11 +224,17 @@ def follow(stack: ExitStack, listings: str, rate: str, seconds: str) -> bool:
     source.must("PUT", "/probe/_doc/1", {})
     source.back_up("first")
     print(f"{listings} listings were loaded in {loading:.1f} s, and followed after {follower.follow('first'):.1f} s", flush=True)
-    summary, lags = lags_during(lambda: source.edit(rate, seconds), source, follower)
-    p50, p99 = (lags[int(share * len(lags))] for share in (0.5, 0.99))
-    edits = "p50 {p50_ms:.0f} p99 {p99_ms:.0f} ms, {failed} failed".format(**summary["edits"])
-    print(f"{rate} edits a second for {seconds} s ({edits}): lag p50 {p50:.2f} s, p99 {p99:.2f} s, longest {lags[-1]:.2f} s", flush=True)
+    # Only the writes beside the edits count, and none from before them or from the referee's checks.
+    start_at, begin, tenth = int(time.time()) + HEAD_START, time.monotonic() + HEAD_START, int(seconds) / 10
+    summary, lags = lags_during(lambda: source.edit(rate, seconds, "--start-at", start_at), source, follower)
+    p50, p99, longest = percentiles(lags, begin, begin + int(seconds))
+    by_tenths = [percentiles(lags, begin + place * tenth, begin + (place + 1) * tenth) for place in range(10)]
+    print("the lag's p50/p99 in each tenth of the time:", *(f"{it[0]:.1f}/{it[1]:.1f}" for it in by_tenths))
+    edits = "{per_s} a second, p50 {p50_ms:.0f} p99 {p99_ms:.0f} ms, {failed} failed".format(**summary["edits"])
+    print(f"{rate} edits a second for {seconds} s ({edits}): lag p50 {p50:.2f} s, p99 {p99:.2f} s, longest {longest:.2f} s", flush=True)
     is_kept = p99 <= MAX_LAG and not summary["edits"]["failed"]
+    if not switches:
+        return is_kept
 
     for generation, what in [(2, "the switch"), (3, "its return")]:
         pause, is_exact = switch(source, follower)
@@ -260,7 +276,7 @@ def restore(stack: ExitStack, listings: str) -> bool:
 
 
 def main() -> int:
-    measures: dict[str, Callable[..., bool]] = {"follow": follow, "restore": restore}
+    measures: dict[str, Callable[..., bool]] = {"follow": follow, "lag": functools.partial(follow, switches=False), "restore": restore}
     if sys.argv[1:] == ["relay"]:
         relay_slowly(PORT + 8, PORT + 6)
     if len(sys.argv) < 3 or sys.argv[1] not in measures:

@@ -634,6 +634,9 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [B6: Settings and filters of a later version were let in before the upgrade was finished](v11-b6-later-settings-were-let-in-before-an-upgrade-ended.md)
 - [B7: A slow upload stopped a backup for good](v11-b7-a-slow-upload-stopped-a-backup.md)
 - [B8: In S3, one lost object failed every listing](v11-b8-a-lost-object-failed-every-listing.md)
+- [B9: A paused gateway raised the alarm for a restore that had succeeded](v11-b9-a-paused-gateway-raised-a-false-alarm.md)
+- [B10: A restore merged the aliases of two indexes](v11-b10-a-restore-merged-two-indexes-aliases.md)
+- [B11: Lasting failures of a store were silent](v11-b11-lasting-failures-of-a-store-were-silent.md)
 - [C1: A member gave up its log for a replaced machine's](v11-c1-a-member-gave-up-its-log-for-a-replaced-machines.md)
 - [C2: A restart during an upgrade elected a second leader](v11-c2-a-restart-during-an-upgrade-elected-a-second-leader.md)
 - [C3: The member with the only whole log refused itself](v11-c3-the-only-whole-log-was-kept-out.md)
@@ -655,6 +658,11 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [F16: A key that had expired was refused by a successor](v11-f16-an-expired-key-was-refused-by-a-successor.md)
 - [F17: A salvage never ended after a forced promotion](v11-f17-a-salvage-never-ended-after-a-forced-promotion.md)
 - [F18: A successor applied a write that its source had finally refused](v11-f18-a-successor-applied-a-refused-write.md)
+- [F19: A forced promotion missed a snapshot that had no beacon yet](v11-f19-a-forced-promotion-missed-the-newest-snapshot.md)
+- [F20: A slow bucket starved a planned promotion](v11-f20-a-slow-bucket-starved-a-planned-promotion.md)
+- [F21: A paused gateway took back a forced fence](v11-f21-a-paused-gateway-took-back-a-forced-fence.md)
+- [F22: A fence that was lifted came back](v11-f22-a-lifted-fence-came-back.md)
+- [F23: A follower showed what lay beyond its sync point](v11-f23-a-follower-showed-what-lay-beyond-its-sync-point.md)
 - [I1: A quote cut an escaped JSON array](v11-i1-a-quote-cut-an-escaped-array.md)
 - [I2: A stock of `5.000` was stored as 5000](v11-i2-a-stock-was-multiplied-by-a-thousand.md)
 - [I3: A dialect ignored `--spaces trim`](v11-i3-a-dialect-kept-padding.md)
@@ -676,6 +684,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [K23: excluded fields came back until an upgrade was finished](v11-k23-fields-came-back-before-the-upgrade.md)
 - [K24: a limited key sorted by a field that was hidden from it](v11-k24-limited-key-sorted-by-a-hidden-field.md)
 - [K26: a revoked key's task went on writing](v11-k26-revoked-keys-task-went-on.md)
+- [K39: A forced promotion never ended beside damage](v11-k39-a-forced-promotion-never-ended.md)
 - [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)

@@ -2,6 +2,7 @@
 
 use crate::Bookmark;
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_model::{Epoch, Error, FillChange, IndexId, IndexTemplate, StoredScripts, WallTime};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -140,7 +141,7 @@ pub struct Switch {
 }
 
 /// A change to a job that is on record.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobChange {
     /// Give this run the lease, unless another has it.
     Hold(RunId),
@@ -148,6 +149,8 @@ pub enum JobChange {
     Cancel,
     /// Give it another rate, or none.
     Rethrottle(Option<f32>),
+    /// Like [`JobChange::Hold`], with a [delay](JobInfo::delay). From cluster version 11.
+    HoldDelayed(RunId, String),
 }
 
 /// A job, as operators see it.
@@ -175,6 +178,8 @@ pub struct JobInfo {
     pub answer: Option<JobAnswer>,
     /// The epoch of its last [effect](JobStep::effect), or why that failed.
     pub effect: Option<Result<Epoch, Error>>,
+    /// What its present step has long been waiting for.
+    pub delay: Since<11, Option<String>>,
 }
 
 /// Where a request stands after a step or a change.

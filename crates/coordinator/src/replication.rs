@@ -21,6 +21,7 @@ pub struct Replication {
     /// The last epoch that may have clients' writes, if a follower has taken its place.
     pub fenced: Option<Epoch>,
     /// The name in that follower's claim, unless the fence is older than this field, or its claim could not be read.
+    /// It stays when the fence is lifted.
     pub successor: Since<11, Option<u64>>,
     /// Where a new index's seqs begin. It is above that of any write which a forced promotion has lost.
     pub least_seq: Since<11, Seq>,
@@ -180,6 +181,11 @@ impl Replication {
     pub fn first_seq(&self) -> Seq {
         let has_lost_writes = self.following.as_ref().and_then(|it| it.promotion).is_some_and(|it| !it.is_lossless);
         self.least_seq.0.max(if has_lost_writes { SEQ_LEAP } else { 0 })
+    }
+
+    /// The successor that has been given up, if it takes writes again.
+    pub fn lifted_successor(&self) -> Option<u64> {
+        self.successor.0.filter(|_| self.fenced.is_none())
     }
 
     /// Set if it was a follower at an epoch, or has become one since.

@@ -15,6 +15,7 @@
 
 mod by_query;
 mod changes;
+mod delays;
 mod fractions;
 mod job;
 mod live;
@@ -24,7 +25,8 @@ mod runner;
 mod step;
 mod tasks;
 
+pub use delays::{Delay, Delays};
 pub use job::{Job, Stage};
 pub use runner::Jobs;
 pub use step::Step;
-pub use tasks::{CONTINUOUS_BACKUP, FOLLOWER, name_of as name_of_task};
+pub use tasks::{CONTINUOUS_BACKUP, FOLLOWER, id_of as id_of_task, name_of as name_of_task, status_of};

@@ -8,7 +8,8 @@
 //! job goes on from the bookmark, and whatever it writes is refused once that has moved or gone.
 
 use crate::step::{News, TIMEOUT};
-use crate::{Job, Stage, Step};
+use crate::{Delays, Job, Stage, Step};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{
     Bookmark, Gateway, JOB_LEASE, JobAnswer, JobChange, JobEffect, JobId, JobState, JobStep, NewJob, RunId,
@@ -90,6 +91,7 @@ impl<J: Job> Run<J> {
                 continue;
             }
             stage = kept?;
+            self.step.do_deeds(self.step.key.is_none());
             // An earlier run has applied a batch of this step, which the counts must not leave out.
             refusals = if self.step.bookmark.step >= number { 0 } else { refusals + 1 };
         }
@@ -236,7 +238,13 @@ impl<J: Job> Run<J> {
             }
             if self.heartbeat.is_none() {
                 self.step.inherit(job);
-                let beat = heartbeat(self.step.gateway().clone(), job.id, self.id, self.step.news.clone());
+                let beat = heartbeat(
+                    self.step.gateway().clone(),
+                    job.id,
+                    self.id,
+                    self.step.news.clone(),
+                    Delays::of_this_job(),
+                );
                 self.heartbeat = Some(self.step.gateway().host().spawn(beat));
             }
             // A gateway that had not heard of the upgrade may have ended the request, but not its record.
@@ -269,6 +277,9 @@ impl<J: Job> Run<J> {
             match kept.map_err(Failure::from) {
                 Ok(state) => {
                     self.new.take_if(|_| step.new.is_some());
+                    // An earlier try may have been taken.
+                    let is_own = |kept: &Bookmark| (kept.step, &kept.state) == (number, &step.bookmark.state);
+                    self.step.do_deeds(state.is_taken || state.bookmark.as_ref().is_some_and(is_own));
                     return Ok(state);
                 }
                 Err(failure) if failure.is_final() => return Err(failure),
@@ -295,16 +306,15 @@ impl<J: Job> Run<J> {
 
 /// Keeps the lease during a long step or a wait, and learns of operators' orders. It lets the lease run out while the job
 /// stands still and its gateway is cut off from the replicas.
-async fn heartbeat(gateway: Gateway, job: JobId, run: RunId, news: watch::Sender<News>) {
+async fn heartbeat(gateway: Gateway, job: JobId, run: RunId, news: watch::Sender<News>, delays: Delays) {
     let is_cut_off = AtomicBool::new(false);
     let beat = async {
         loop {
             sleep(HEARTBEAT).await;
             let lets_go = news.borrow().lets_go || is_cut_off.load(Relaxed);
-            if !lets_go
-                && let Ok(JobState { job: Some(job), .. }) =
-                    gateway.change_job(job, JobChange::Hold(run), JOB_LEASE).await
-            {
+            let delay = delays.oldest().filter(|_| gateway.known_cluster_version() >= ClusterVersion::V11);
+            let hold = delay.map_or(JobChange::Hold(run), |reason| JobChange::HoldDelayed(run, reason));
+            if !lets_go && let Ok(JobState { job: Some(job), .. }) = gateway.change_job(job, hold, JOB_LEASE).await {
                 news.send_modify(|news| news.job = Some(job));
             }
         }

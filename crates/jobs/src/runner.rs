@@ -3,7 +3,7 @@
 use crate::live::LiveReindex;
 use crate::run::{LOOK_FOR_REPLICAS, Run};
 use crate::step::{Sent, TIMEOUT};
-use crate::{Job, Step, by_query, tasks};
+use crate::{Delays, Job, Step, by_query, tasks};
 use epochal_api::reply::Reply;
 use epochal_api::request::{Deadline, Request};
 use epochal_dsl::failure::{Failure, Result};
@@ -80,7 +80,7 @@ impl Jobs {
         let mut news = step.news.subscribe();
         let run = Run { job, step, id, new: Some(new), is_awaited: waits, heartbeat: None };
         let (tell, mut told) = oneshot::channel();
-        gateway.host().spawn(run.begin().map(|answer| drop(tell.send(answer)))).detach();
+        gateway.host().spawn(Delays::around(run.begin()).map(|answer| drop(tell.send(answer)))).detach();
 
         // Until it retries, the run itself ends by the deadline, and can say whether it has had an effect.
         let detached = async {
@@ -151,7 +151,7 @@ async fn resume<J: Job>(context: Arc<J::Context>, gateway: Gateway, info: JobInf
     if state.job.as_ref().is_some_and(|job| job.run == Some(id)) {
         tracing::info!("resuming the task [{}]: {}", tasks::name_of(info.id), info.description);
         let step = Step::new(sent, Some(key), info.rate);
-        Run { job, step, id, new: None, is_awaited: false, heartbeat: None }.resume(state).await?;
+        Delays::around(Run { job, step, id, new: None, is_awaited: false, heartbeat: None }.resume(state)).await?;
     }
     Ok(())
 }

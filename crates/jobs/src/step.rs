@@ -10,6 +10,7 @@ use epochal_gateway::{Bookmark, Gateway, JobEffect, JobInfo, JobRequest, Pin, Re
 use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKey};
 use epochal_platform::Backoff;
 use hyper::{HeaderMap, Method, Uri};
+use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,6 +105,8 @@ pub struct Step {
     pub(crate) own_pin: Option<Pin>,
     /// What is to be done when the next cursor is kept.
     pub(crate) wanted: Option<JobEffect>,
+    /// What this gateway then does.
+    pub(crate) deeds: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
     /// As of the last bookmark.
     pub(crate) effect: Option<std::result::Result<Epoch, Error>>,
     pub(crate) news: watch::Sender<News>,
@@ -132,6 +135,7 @@ impl Step {
             has_advanced: false,
             own_pin: None,
             wanted: None,
+            deeds: Mutex::default(),
             effect: None,
             news: watch::Sender::default(),
             rate,
@@ -203,6 +207,15 @@ impl Step {
     /// Has something done in the very epoch in which the cursor of this step is kept, and only then.
     pub fn ask_for(&mut self, effect: JobEffect) {
         self.wanted = Some(effect);
+    }
+
+    /// Has this gateway do something if the cursor of this step is kept, and not another run's.
+    pub fn once_kept(&self, deed: impl FnOnce() + Send + 'static) {
+        self.deeds.lock().push(Box::new(deed));
+    }
+
+    pub(crate) fn do_deeds(&mut self, is_kept: bool) {
+        self.deeds.get_mut().drain(..).filter(|_| is_kept).for_each(|deed| deed());
     }
 
     /// The epoch of the last thing that it has [asked for](Self::ask_for), or why that failed.

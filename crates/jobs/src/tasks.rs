@@ -26,7 +26,15 @@ pub fn name_of(id: JobId) -> String {
     format!("{NODE}:{}", id.0)
 }
 
-fn id_of(name: &str) -> Result<JobId> {
+/// Its [progress](crate::Job::progress), in which a [delay](crate::Delays) stands for the `error`.
+pub fn status_of(job: &JobInfo) -> Json {
+    let mut status: Map<String, Json> = serde_json::from_str(&job.progress).unwrap_or_default();
+    status.extend(job.delay.0.clone().map(|delay| ("error".into(), delay.into())));
+    status.into()
+}
+
+/// The opposite of [`name_of`].
+pub fn id_of(name: &str) -> Result<JobId> {
     match name.split_once(':').map(|(node, number)| (node, number.parse())) {
         Some((NODE, Ok(number))) => Ok(JobId(number)),
         Some((_, Ok(_))) => Err(missing(name)),
@@ -213,9 +221,8 @@ fn render(job: &JobInfo, is_detailed: bool) -> Json {
         "headers": {},
     });
     if is_detailed {
-        let mut status: Map<String, Json> = serde_json::from_str(&job.progress).unwrap_or_default();
-        status.insert("requests_per_second".into(), json!(job.rate.unwrap_or(-1.0)));
-        task["status"] = status.into();
+        task["status"] = status_of(job);
+        task["status"]["requests_per_second"] = json!(job.rate.unwrap_or(-1.0));
         task["description"] = job.description.as_str().into();
     }
     task

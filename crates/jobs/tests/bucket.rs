@@ -19,8 +19,32 @@ struct Trap {
     caller: Option<usize>,
 }
 
+/// How a call [behind S3's protocol](crate::s3) fails every time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// What is read is not found, and what is written is not kept.
+    Missing,
+    /// Other bytes are read, or kept.
+    Damaged,
+    Denied,
+    /// No answer comes for as long as the fault lasts.
+    Slow,
+    /// The answer to a write that makes a file.
+    FirstAnswerLost,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Spoiled {
+    /// How its method and path begin.
+    pub call: &'static str,
+    pub fault: Fault,
+    /// The nodes before this one are spared.
+    pub first_caller: usize,
+}
+
 #[derive(Clone, Debug)]
 pub struct Bucket {
+    spoiled: Arc<Mutex<Option<Spoiled>>>,
     files: Arc<Mutex<Arc<InMemory>>>,
     trap: Arc<Mutex<Option<Trap>>>,
     lost_listings: Arc<Mutex<Vec<String>>>,
@@ -38,8 +62,28 @@ impl Bucket {
 
     pub fn new(seed: u64) -> Bucket {
         let dice = Arc::new(fastrand::Rng::with_seed(seed).into());
-        let (files, trap, lost_listings, failures_in_1000, delay, max_objects, cut_off) = Default::default();
-        Bucket { files, trap, lost_listings, dice, failures_in_1000, delay, max_objects, caller: None, cut_off }
+        let (files, trap, lost_listings, failures_in_1000, delay, max_objects, cut_off, spoiled) = Default::default();
+        Bucket {
+            spoiled,
+            files,
+            trap,
+            lost_listings,
+            dice,
+            failures_in_1000,
+            delay,
+            max_objects,
+            caller: None,
+            cut_off,
+        }
+    }
+
+    pub fn spoil(&self, spoiled: Option<Spoiled>) {
+        *self.spoiled.lock() = spoiled;
+    }
+
+    pub fn fault_of(&self, line: &str) -> Option<Fault> {
+        let is_meant = |it: &Spoiled| line.starts_with(it.call) && self.caller >= Some(it.first_caller);
+        self.spoiled.lock().filter(is_meant).map(|it| it.fault)
     }
 
     pub fn seen_by(&self, node: usize) -> Bucket {

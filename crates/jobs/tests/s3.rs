@@ -1,7 +1,7 @@
 //! S3's protocol in front of a [`Bucket`], so that the real client reads the answers. Each failure of the bucket, whether before
 //! or after its effect, becomes one of S3's errors. Listings come in short pages, and a request that timed out may act later.
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, Fault};
 use crate::rig::SECOND;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -121,11 +121,51 @@ impl HttpService for S3 {
             tokio::spawn(async move { (sleep(delay).await, this.serve(&head, body).await) });
             return Err(broken(HttpErrorKind::Timeout));
         }
-        self.serve(&head, body.clone()).await.or_else(|_| self.fail(&head, &body))
+        let line = line_of(&head, &body);
+        while self.0.fault_of(&line) == Some(Fault::Slow) {
+            sleep(SECOND).await;
+        }
+        let served = match self.0.fault_of(&line) {
+            Some(Fault::FirstAnswerLost) => match self.serve(&head, body.clone()).await {
+                Ok(answer) if answer.status() == 200 => return Err(broken(HttpErrorKind::Interrupted)),
+                other => other,
+            },
+            Some(fault) => self.serve_badly(&head, &line, fault).await,
+            None => self.serve(&head, body.clone()).await,
+        };
+        served.or_else(|_| self.fail(&head, &body))
+    }
+}
+
+/// A `HEAD` counts as a `GET`.
+fn line_of(head: &Parts, body: &[u8]) -> String {
+    let query = BTreeMap::from_iter(form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes()));
+    let path = head.uri.path()[1 + NAME.len()..].trim_start_matches('/');
+    match head.method {
+        Method::GET if query.contains_key("list-type") => format!("LIST {}", query["prefix"]),
+        Method::GET | Method::HEAD => format!("GET {path}"),
+        Method::PUT => format!("PUT {path}"),
+        _ => format!("DELETE {}", key_in(body)),
     }
 }
 
 impl S3 {
+    async fn serve_badly(&self, head: &Parts, line: &str, fault: Fault) -> Result<HttpResponse> {
+        sleep(SECOND / 100).await;
+        Ok(match (fault, line.split_once(' ').unwrap().0) {
+            (Fault::Missing, "GET") => answer(404, error("NoSuchKey")),
+            (Fault::Missing, "PUT") => answer(200, ""),
+            (Fault::Missing, _) => answer(404, error("NoSuchBucket")),
+            (Fault::Damaged, "PUT") => self.serve(head, "?".into()).await?,
+            (Fault::Damaged, "GET") => match self.serve(head, Bytes::new()).await? {
+                found if found.status() == 200 => answer(200, "?"),
+                other => other,
+            },
+            (Fault::Damaged, _) => answer(200, "<?"),
+            _ => answer(403, error("AccessDenied")),
+        })
+    }
+
     async fn serve(&self, head: &Parts, body: Bytes) -> Result<HttpResponse> {
         let path = Path::from_url_path(&head.uri.path()[1 + NAME.len()..])?;
         let query = BTreeMap::from_iter(form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes()));

@@ -1,11 +1,13 @@
 //! Snapshots, a continuous backup and restores, while sellers edit, nodes and the store fail, and the cluster changes.
 
+mod accepted;
 mod chaos;
 mod clocks;
 mod deletes;
 mod followers;
 mod global_state;
 mod history;
+mod lasting;
 mod pins;
 mod promotions;
 mod retention;

@@ -244,8 +244,16 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
             // It may be an alias, a list or a pattern.
             if let Some(name) = index.filter(|_| status.available && shards(status, indexes.as_deref()) == 0) {
                 let select = |reader| async move { Ok(Selection::default().select(&reader, name)) };
-                let selected = request.read(options, select).await.ok().and_then(|read| read.value.ok());
-                indexes = Some(selected.into_iter().flatten().map(|index| index.name.clone()).collect());
+                let follows = request.gateway.known_replication().follower().is_some();
+                let read = match follows {
+                    true => request.gateway.for_job().read(options, select).await.ok(),
+                    false => request.read(options, select).await.ok(),
+                };
+                let selected = read.and_then(|read| read.value.ok()).into_iter().flatten();
+                let names = Vec::from_iter(selected.map(|index| index.name.clone()));
+                // While a follower loads anew, only its sync point has them, and that is as well as the cluster is.
+                let is_kept = follows && !names.is_empty() && shards(status, Some(&names)) == 0;
+                indexes = (!is_kept).then_some(names);
             }
             let running = status.nodes.iter().filter(|node| node.state != NodeState::Unreachable).count();
             let has_nodes = nodes.as_ref().is_none_or(|wanted| wanted.contains(&running));

@@ -17,7 +17,7 @@ use crate::{Snapshots, alarm, create, delete};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
-use epochal_gateway::{Followed, JobEffect, JobInfo, Work};
+use epochal_gateway::{Followed, JobEffect, JobId, JobInfo, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::Epoch;
 use epochal_platform::Task;
@@ -77,6 +77,8 @@ pub struct Progress {
     definitions: Option<(String, Object)>,
     /// The snapshot that has been started, until it has ended.
     awaited: Option<String>,
+    #[serde(default)]
+    awaited_task: Option<JobId>,
     next_snapshot: Time,
     /// What is wrong with the log, and with the snapshots.
     error: Option<String>,
@@ -92,6 +94,9 @@ pub struct Progress {
     /// Where the stream ended when the awaited snapshot was started. See [`Beacon`].
     #[serde(default)]
     beacon_after: Option<Epoch>,
+    /// The last that it has lit for this stream.
+    #[serde(default)]
+    beacon: Option<Beacon>,
     #[serde(default)]
     home: Home,
     /// Why its last look for a follower's claim has failed.
@@ -220,7 +225,7 @@ impl Job for Continuous {
             self.next_release = Instant::now() + BETWEEN_RELEASES;
         }
         if let Err(failure) = self.see_to_snapshots(step, &store, &repository, progress).await {
-            alarm::raise(format_args!("the {} has no new snapshot: {}", self.description(), failure.reason));
+            alarm::raise_once_kept(step, format!("the {} has no new snapshot: {}", self.description(), failure.reason));
             progress.snapshot_error = Some(failure.reason);
         }
         self.store = Some(store);
@@ -231,9 +236,9 @@ impl Job for Continuous {
         None
     }
 
-    fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+    fn fail(&self, step: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
         if progress.error.is_none() {
-            alarm::raise(format_args!("the {} is falling behind: {}", self.description(), failure.reason));
+            alarm::raise_once_kept(step, format!("the {} is falling behind: {}", self.description(), failure.reason));
         } else {
             alarm::repeat();
         }
@@ -258,7 +263,7 @@ pub fn description(repository: &str, run: u64) -> String {
 
 /// A part of what [`Job::progress`] has given.
 pub fn status(task: &JobInfo, key: &str) -> Json {
-    task.progress.parse::<Json>().ok().and_then(|mut it| it.get_mut(key).map(Json::take)).unwrap_or_default()
+    epochal_jobs::status_of(task).get_mut(key).map(Json::take).unwrap_or_default()
 }
 
 /// Those that some tasks are writing.
@@ -287,7 +292,7 @@ impl Progress {
     }
 
     fn break_stream(&mut self, step: &Step, repository: &str, reason: &str, epoch: Epoch) -> Result<()> {
-        alarm::raise(format_args!("the continuous backup [{repository}] {reason}"));
+        alarm::raise_once_kept(step, format!("the continuous backup [{repository}] {reason}"));
         self.begin_stream(step, epoch)?;
         self.snapshot_error = Some(format!("it {reason}, and needs a new snapshot"));
         Ok(())
@@ -300,29 +305,31 @@ impl Progress {
     }
 
     /// Tells followers of a snapshot. It gives false if a run that was held up has saved its segment without the keys.
-    async fn light_beacon(
-        &self,
-        store: &Store,
-        Head { name, uuid, cluster, epoch, has_originals, has_deletes, .. }: &Head,
-    ) -> Result<bool> {
-        let is_for_followers = *has_originals && !self.home.is_in_doubt();
+    async fn light_beacon(&mut self, store: &Store, head: &Head) -> Result<bool> {
+        let is_for_followers = head.has_originals && !self.home.is_in_doubt();
         let Some((stream, after)) = self.stream.clone().zip(self.beacon_after).filter(|_| is_for_followers) else {
             return Ok(true);
         };
-        let beacon = Beacon {
-            snapshot: name.clone(),
-            uuid: uuid.clone(),
-            epoch: *epoch,
-            stream,
-            after,
-            has_deletes: *has_deletes,
-        };
+        let beacon = Beacon::of(head, stream, after);
         match store.sound_segment(&beacon.stream, after).await? {
             Some(first) if beacon.may_begin_with(&first) => {
-                store.replace_root(&beacon_path(*cluster), &beacon).await.map(|()| true)
+                store.replace_root(&beacon_path(head.cluster), &beacon).await?;
+                self.beacon = Some(beacon);
+                Ok(true)
             }
             _ => Ok(false),
         }
+    }
+
+    /// Lights the beacon again if it is lost or damaged, or if a gateway that was paused has put an older one back.
+    async fn check_beacon(&self, step: &Step, store: &Store) -> Result<()> {
+        let lit = self.beacon.as_ref().filter(|_| !self.home.is_in_doubt());
+        if let Some((lit, path)) = lit.zip(step.gateway().cluster().map(beacon_path))
+            && store.sound_root::<Beacon>(&path).await?.is_none_or(|it| it.epoch < lit.epoch)
+        {
+            store.replace_root(&path, lit).await?;
+        }
+        Ok(())
     }
 
     /// Has a snapshot taken soon, unless the stream has one to go on from.
@@ -416,7 +423,9 @@ impl Continuous {
         }
         if progress.awaited.is_none() && !self.needs_new_base && Instant::now() >= self.next_check {
             self.next_check = Instant::now() + BETWEEN_CHECKS;
-            match progress.check_base(store, now).await {
+            let before = progress.clone();
+            let (base, beacon) = join(progress.check_base(store, now), before.check_beacon(step, store)).await;
+            match base.and(beacon) {
                 // The log tells of a store that is failing, and stops doing so once that is over.
                 Err(failure) if !failure.is_final() => progress.error = Some(failure.reason),
                 checked => checked?,
@@ -424,7 +433,8 @@ impl Continuous {
         }
         if let Some(name) = progress.awaited.clone() {
             let tasks = running_tasks(step.gateway(), step.time_left()).await?;
-            if tasks.contains_key(&create::description(&repository.name, &name)) {
+            if let Some(task) = tasks.get(&create::description(&repository.name, &name)) {
+                progress.snapshot_error = task.delay.0.clone().or(progress.snapshot_error.take());
                 return Ok(());
             }
             let manifest = store.manifest(&name).await?;
@@ -439,17 +449,19 @@ impl Continuous {
                 _ => interval,
             };
             progress.awaited = None;
-            let failed = || Failure::illegal(format!("the snapshot [{name}] has failed, and another will be tried"));
-            progress.next_snapshot = manifest.ok_or_else(failed)?.head.started.min(now).saturating_add(interval);
+            let Some(Manifest { head, .. }) = manifest else {
+                return Err(Failure::illegal(create::failure_of(step, &name, progress.awaited_task).await?));
+            };
+            progress.next_snapshot = head.started.min(now).saturating_add(interval);
             (progress.base, progress.snapshot_error, self.needs_new_base) = (Some(name), None, false);
             if !tasks.contains_key(&delete::description(&repository.name, None)) {
                 let path = format!("{path}/_cleanup?wait_for_completion=false");
                 call(step.request(), &self.snapshots, "POST", &path, &json!({})).await?;
             }
-        } else if now >= progress.next_snapshot && progress.definitions.is_some() {
+        } else if now >= progress.next_snapshot && (progress.last.is_of_a_segment() || progress.definitions.is_some()) {
             let name = format!("{AUTOMATIC}{}", now);
             progress.next_snapshot = now + BETWEEN_TRIES;
-            call(step.request(), &self.snapshots, "PUT", &format!("{path}/{name}"), &json!({})).await?;
+            progress.awaited_task = Some(create::start(step, &self.snapshots, &repository.name, &name).await?);
             (progress.awaited, progress.beacon_after) = (Some(name), Some(progress.epoch));
         }
         Ok(())

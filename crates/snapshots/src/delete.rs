@@ -102,8 +102,8 @@ impl Job for Delete {
         None
     }
 
-    fn fail(&self, _: &Step, _: &Doomed, failure: Failure) -> Stage<Doomed> {
-        alarm::raise(format_args!("the task to {} has failed: {}", self.description(), failure.reason));
+    fn fail(&self, step: &Step, _: &Doomed, failure: Failure) -> Stage<Doomed> {
+        alarm::raise_once_kept(step, format!("the task to {} has failed: {}", self.description(), failure.reason));
         Stage::ended(failure.into())
     }
 

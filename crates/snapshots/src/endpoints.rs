@@ -5,7 +5,7 @@ use crate::continuous::{self, Continuous};
 use crate::coverage::{Coverage, Range};
 use crate::create::{self, Create};
 use crate::delete::Delete;
-use crate::follow::Follow;
+use crate::follow::{Follow, fence};
 use crate::format::{Manifest, manifest_path};
 use crate::inventory::find_hollow;
 use crate::repository::{self, Repository, TIMEOUTS};
@@ -95,7 +95,7 @@ impl Snapshots {
         let context = Arc::new(snapshots.settings.clone());
         jobs.add_kind::<Create>(context.clone());
         jobs.add_kind::<Restore>(context.clone());
-        jobs.add_kind::<Follow>(context.clone());
+        jobs.add_kind::<Follow>(Arc::new(snapshots.clone()));
         jobs.add_kind::<Delete>(context);
         jobs.add_kind::<Continuous>(Arc::new(snapshots.clone()));
         jobs.gateway().host().spawn(snapshots.clone().supervise()).detach();
@@ -131,6 +131,9 @@ impl Snapshots {
 
         let tasks = running_tasks(gateway, deadline.left()).await?;
         let running = old.map(|it| it.run).filter(|&run| tasks.contains_key(&continuous::description(name, run)));
+        if repository.is_continuous && running.is_none() {
+            fence::remove_lifted_claim(&request, &self.settings, &repository).await?;
+        }
         if repository.is_continuous {
             repository.run = running.unwrap_or(gateway.host().random() >> 1 | 1);
             repository.home = crate::follow::home::Home::new(gateway);
@@ -379,8 +382,8 @@ pub fn headers_of_a_restore() -> HeaderMap {
     HeaderMap::from_iter([(HeaderName::from_static("epochal-restoring"), HeaderValue::from_static("true"))])
 }
 
-/// Sends a job's own request to an endpoint of this gateway, as a restore.
-pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url: &str, body: &Json) -> Result<()> {
+/// Sends a job's own request to an endpoint of this gateway, as a restore, and gives the answer.
+pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url: &str, body: &Json) -> Result<Json> {
     let line: Option<(Method, Uri)> = method.parse().ok().zip(url.parse().ok());
     let (method, uri) = line.ok_or_else(Failure::panic)?;
     let mut headers = headers_of_a_restore();
@@ -397,7 +400,7 @@ pub async fn call(job: Request<'_>, more: &dyn MoreEndpoints, method: &str, url:
         ..job
     };
     match route(&method, uri.path(), request, more).await?.into_parts() {
-        (..300, _) => Ok(()),
+        (..300, answer) => Ok(serde_json::from_slice(&answer).unwrap_or_default()),
         (status, body) => Err(Failure::new(status, "snapshot_exception", String::from_utf8_lossy(&body))),
     }
 }

@@ -16,6 +16,7 @@
 //! | `followers/STREAM/definitions/SHA256` | The blueprints that segments share. See [`ForFollowers`] |
 //! | `sources/CLUSTER` | The [`Beacon`] at which a follower of that cluster begins |
 //! | `successors/CLUSTER` | The [`Successor`] of that cluster, which is fenced once it sees this |
+//! | `successors/CLUSTER.forced` | The same, if it was forced. No late call for a planned promotion can replace or delete this one |
 //!
 //! An *object* is Zstandard, and is named by the hash of its bytes. The other files are *roots*: JSON in an envelope with the
 //! format's number and a hash. Documents are lines of JSON, as in the files of `epochal backup`.
@@ -293,6 +294,10 @@ pub struct Beacon {
 }
 
 impl Beacon {
+    pub fn of(Head { name, uuid, epoch, has_deletes, .. }: &Head, stream: String, after: Epoch) -> Beacon {
+        Beacon { snapshot: name.clone(), uuid: uuid.clone(), epoch: *epoch, stream, after, has_deletes: *has_deletes }
+    }
+
     pub fn may_begin_with(&self, first: &Segment) -> bool {
         first.epoch >= self.epoch && first.for_followers.as_ref().is_some_and(|it| it.all_keys.is_some())
     }
@@ -469,6 +474,10 @@ pub fn beacon_path(cluster: u64) -> String {
 
 pub fn successor_path(cluster: u64) -> String {
     format!("{SUCCESSORS}/{cluster:016x}")
+}
+
+pub fn forced_successor_path(cluster: u64) -> String {
+    successor_path(cluster) + ".forced"
 }
 
 pub fn manifest_path(name: &str) -> String {

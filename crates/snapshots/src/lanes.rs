@@ -14,6 +14,11 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const LANES: usize = 16;
+/// Of a restore, beside which clients write.
+pub const BATCHES_OF_A_RESTORE: usize = Applier::BATCHES_AT_ONCE;
+/// A follower has no such clients, and all of its batches must end before each sync point. This is a second's worth at the peak,
+/// so that partitions and groups work on different epochs of a round at once.
+pub const BATCHES_OF_A_FOLLOWER: usize = 256;
 /// Of the changes that are in the lanes.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 
@@ -42,10 +47,11 @@ pub struct Lanes {
 
 impl Lanes {
     /// Also gives the work of writing, which ends once the lanes have been dropped and all that they took is applied.
-    pub fn open(step: &Step) -> (Lanes, impl Future<Output = Result<Vec<()>>>) {
+    /// It has up to so many batches under way.
+    pub fn open(step: &Step, batches: usize) -> (Lanes, impl Future<Output = Result<Vec<()>>>) {
         let max_bytes = step.gateway().host().limit(MAX_WAITING_BYTES.min(room(step)));
         let (entrances, exits): (Vec<_>, Vec<_>) = (0..LANES).map(|_| unbounded_channel()).unzip();
-        let writers = Vec::from_iter(exits.into_iter().map(|lane| write_lane(step, lane)));
+        let writers = Vec::from_iter(exits.into_iter().map(|lane| write_lane(step, lane, batches / LANES)));
         (Lanes { entrances, room: Arc::new(Semaphore::new(max_bytes)), max_bytes }, try_join_all(writers))
     }
 
@@ -60,12 +66,12 @@ impl Lanes {
     }
 }
 
-async fn write_lane(step: &Step, mut lane: UnboundedReceiver<Waiting>) -> Result<()> {
+async fn write_lane(step: &Step, mut lane: UnboundedReceiver<Waiting>, at_once: usize) -> Result<()> {
     let mut waiting = Vec::new();
     while lane.recv_many(&mut waiting, usize::MAX).await > 0 {
         let mut writes = Vec::new();
         waiting.iter_mut().for_each(|(more, _)| writes.append(more));
-        step.applier(Source::Backup).apply(Applier::batches(writes, None), Applier::BATCHES_AT_ONCE / LANES).await?;
+        step.applier(Source::Backup).apply(Applier::batches(writes, None), at_once).await?;
         waiting.clear();
     }
     Ok(())

@@ -36,15 +36,18 @@ impl Store {
     /// It reads them again until no snapshot has begun, ended or been deleted meanwhile.
     pub async fn roots(&self) -> Result<Roots> {
         let mut paths = self.paths_of_roots().await?;
+        let mut gone = None;
         for _ in 0..20 {
             let roots = self.read_roots(&paths).await?;
+            gone = roots.as_ref().err().cloned();
             let earlier = std::mem::replace(&mut paths, self.paths_of_roots().await?);
-            if let Some(mut roots) = roots.filter(|_| earlier == paths) {
+            if let Some(mut roots) = roots.ok().filter(|_| earlier == paths) {
                 roots.manifests.sort_by_key(|it| (it.head.order(), it.head.epoch));
                 return Ok(Roots { paths, ..roots });
             }
         }
-        Err(fault(&self.name, "its snapshots keep changing"))
+        let reason = gone.map(|path| format!("lists [{path}], and does not give it"));
+        Err(fault(&self.name, reason.as_deref().unwrap_or("its snapshots keep changing")))
     }
 
     /// Whether a snapshot has begun, ended or come back since they were read.
@@ -58,8 +61,8 @@ impl Store {
         Ok(snapshots.into_iter().chain(anchors).map(|it| it.path).filter(|it| it.matches('/').count() == 1).collect())
     }
 
-    /// `None` if one has gone since it was listed.
-    async fn read_roots(&self, paths: &[String]) -> Result<Option<Roots>> {
+    /// Or else the path of one that has gone since it was listed.
+    async fn read_roots(&self, paths: &[String]) -> Result<std::result::Result<Roots, String>> {
         let anchors = paths.iter().filter_map(|path| name_and_uuid(path.strip_prefix("anchors/")?)).collect();
         let mut roots = Roots { anchors, ..Roots::default() };
         let is_begun = |path: &str| path.strip_suffix(".begun").and_then(name_and_uuid).is_some();
@@ -79,7 +82,7 @@ impl Store {
                     Err(_) if path == manifest_path("repository") => {}
                     Err(error) => return Err(unreadable(error)),
                 },
-                Ok(None) => return Ok(None),
+                Ok(None) => return Ok(Err(path)),
                 // macOS keeps a file's attributes under such a name.
                 Err(failure) if is_damage(&failure) && path.starts_with("snapshots/._") => {}
                 Err(failure) if is_damage(&failure) => _ = roots.damaged.insert(path, failure),
@@ -108,7 +111,7 @@ impl Store {
                 roots.remains.push(path.clone());
             }
         }
-        Ok(Some(roots))
+        Ok(Ok(roots))
     }
 
     /// A cluster that knows of no anchors leaves the copy behind when it deletes a snapshot, but not its objects.

@@ -55,6 +55,13 @@ pub struct Last {
     reading: Option<Reading>,
 }
 
+impl Last {
+    /// Whether the stream has one. It may have been written by a try whose answer was lost.
+    pub fn is_of_a_segment(&self) -> bool {
+        self.after.is_some()
+    }
+}
+
 pub enum Outcome {
     EndsAt(End),
     /// It cannot go on, for this reason. The next one follows this epoch.
@@ -288,16 +295,20 @@ pub async fn save(
         for_followers,
         is_in_doubt: occasion.is_in_doubt,
     };
+    let last = Last { after: Some(after), previous: end.last.after, ..last };
+    let written = Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions.clone())), last });
     if !store.has_all(with_previous(&segment, end.last.after)).await? {
         return Err(fault(&store.name, "has lost files that were just written"));
     } else if store.create_root(&path, &segment).await? {
-        let last = Last { after: Some(after), previous: end.last.after, ..last };
-        return Ok(Outcome::EndsAt(End { epoch, time, definitions: Some((hash, segment.definitions)), last }));
+        return Ok(written);
     }
     // An earlier try may have written it, with another end.
     let (found, survey) = (store.sound_segment(stream, after).await?, Survey::take(step, after).await?);
     let Some(found) = found else { return Ok(Outcome::Broken(LOST_END.into(), survey.epoch)) };
-    if found.is_in_doubt && !occasion.is_in_doubt {
+    if serde_json::to_vec(&found).ok() == serde_json::to_vec(&segment).ok() {
+        // The store's client has sent it again, for want of an answer.
+        return Ok(written);
+    } else if found.is_in_doubt && !occasion.is_in_doubt {
         // No follower gets past that one, whatever it holds.
         return Ok(Outcome::Broken(SHARED.into(), survey.epoch));
     }

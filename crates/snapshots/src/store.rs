@@ -4,10 +4,12 @@
 //! listing as whole, only if `repository.json` has the store's *identity* afterwards. The store may have come back just
 //! before that was read, so a file that was missing, or a new root, is then looked for once more.
 
+use crate::alarm;
 use crate::format::{FORMAT, List, Object, Segment, Time, segment_path};
 use crate::segments::PAGE_BYTES;
 use bytes::Bytes;
 use epochal_dsl::failure::{Failure, Result};
+use epochal_jobs::Delays;
 use epochal_json::Raw;
 use epochal_model::Epoch;
 use epochal_platform::Host;
@@ -18,9 +20,12 @@ use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt::Display, io, path::PathBuf, sync::Arc};
+use tokio::time::sleep;
 
 /// However a store trickles or hangs, a call ends by then, unless it may carry megabytes.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Operators are told of a call that has taken so long, since it may go on for minutes. One stall and its retry take less.
+const SLOW: Duration = Duration::from_secs(40);
 const ZSTD_LEVEL: i32 = 3;
 pub const MARK: &str = "repository.json";
 /// How many small files are read at once.
@@ -37,6 +42,18 @@ pub struct Store {
     /// Where they are, unless that is a bucket.
     folder: Option<PathBuf>,
     host: Host,
+    /// Of the job that has opened it.
+    delays: Delays,
+}
+
+/// An object that has the hash which names it.
+#[derive(Clone)]
+pub struct Packed(Bytes);
+
+impl Packed {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 #[derive(Deserialize)]
@@ -79,7 +96,7 @@ pub fn sha256(bytes: &[u8]) -> String {
 
 impl Store {
     pub fn new(name: &str, files: Arc<dyn ObjectStore>, folder: Option<PathBuf>, host: &Host) -> Store {
-        Store { name: name.into(), identity: 0, files, folder, host: host.clone() }
+        Store { name: name.into(), identity: 0, files, folder, host: host.clone(), delays: Delays::of_this_job() }
     }
 
     pub fn damaged(&self, path: &str, how: impl Display) -> Failure {
@@ -105,9 +122,21 @@ impl Store {
         path: &str,
         call: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        match tokio::time::timeout(limit, call).await {
+        let tell = async {
+            sleep(SLOW).await;
+            let reason = fault(&self.name, format!("{doing} [{path}] has taken over {} s", SLOW.as_secs())).reason;
+            alarm::raise(format_args!("{reason}"));
+            let _delay = self.delays.begin(&reason);
+            sleep(limit.saturating_sub(SLOW)).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = call => Ok(outcome),
+            () = tell => Err(()),
+        };
+        match outcome {
             Ok(outcome) => outcome.map_err(|error| self.failed(doing, path, &error)),
-            Err(_) => Err(self.failed(doing, path, &io::Error::other("the store has taken over two minutes"))),
+            Err(()) => Err(self.failed(doing, path, &io::Error::other("the store has taken over two minutes"))),
         }
     }
 
@@ -118,6 +147,10 @@ impl Store {
     async fn download(&self, path: &str) -> Result<Option<Bytes>> {
         let parsed = self.path(path)?;
         let download = async {
+            if let Some(root) = self.folder.clone() {
+                let path = path.to_owned();
+                self.host.blocking(move || refresh_folders(&root, &path)).await;
+            }
             match self.files.get(&parsed).await {
                 Err(Error::NotFound { .. }) => Ok(None),
                 file => file?.bytes().await.map(Some),
@@ -276,10 +309,19 @@ impl Store {
     }
 
     pub async fn text(&self, object: &str) -> Result<Bytes> {
-        let packed = self.get(object).await?.ok_or_else(|| self.damaged(object, "is missing"))?;
+        self.unpack(object, self.packed(object).await?).await
+    }
+
+    pub async fn packed(&self, object: &str) -> Result<Packed> {
+        let bytes = self.get(object).await?.ok_or_else(|| self.damaged(object, "is missing"))?;
         let hash = object.rsplit('/').next().unwrap_or_default().to_owned();
-        let unpack = move || (sha256(&packed) == hash).then(|| zstd::decode_all(&packed[..]).ok().map(Bytes::from))?;
-        self.host.blocking(unpack).await.ok_or_else(|| self.damaged(object, "does not have the hash that names it"))
+        let check = move || (sha256(&bytes) == hash).then_some(Packed(bytes));
+        self.host.blocking(check).await.ok_or_else(|| self.damaged(object, "does not have the hash that names it"))
+    }
+
+    pub async fn unpack(&self, object: &str, Packed(bytes): Packed) -> Result<Bytes> {
+        let text = self.host.blocking(move || zstd::decode_all(&bytes[..])).await;
+        text.map(Bytes::from).map_err(|error| self.damaged(object, error))
     }
 
     pub async fn put_json(&self, folder: &str, value: &impl Serialize) -> Result<Object> {
@@ -354,9 +396,14 @@ impl Store {
 
     /// `None` if it is missing or damaged, either of which is a hole in the log.
     pub async fn sound_segment(&self, stream: &str, after: Epoch) -> Result<Option<Segment>> {
-        match self.root(&segment_path(stream, after)).await {
+        self.sound_root(&segment_path(stream, after)).await
+    }
+
+    /// `None` if it is missing or damaged.
+    pub async fn sound_root<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        match self.root(path).await {
             Err(failure) if is_damage(&failure) => Ok(None),
-            segment => segment,
+            root => root,
         }
     }
 
@@ -370,6 +417,13 @@ impl Store {
 fn seal(value: &impl Serialize) -> Vec<u8> {
     let body = serde_json::to_string(value).expect("it serializes");
     format!(r#"{{"format":{FORMAT},"sha256":"{}","body":{body}}}"#, sha256(body.as_bytes())).into_bytes()
+}
+
+/// A client of NFS remembers for up to a minute that a file is missing, unless its folder is opened, which has it ask the server.
+/// Followers and sources wait for files, and take a file that is missing for a hole. The read that follows reports any error.
+fn refresh_folders(root: &std::path::Path, path: &str) {
+    let folders = Vec::from_iter(std::path::Path::new(path).ancestors().skip(1));
+    folders.into_iter().rev().for_each(|folder| drop(std::fs::read_dir(root.join(folder))));
 }
 
 /// `object_store` would leave out whatever it cannot look at.

@@ -10,6 +10,7 @@ const ONE_SUCCESSOR: &str = "no two clusters take writes after planned promotion
 const KEEPS_THE_SAVED: &str = "a forced promotion has all that its repository could restore when it was ordered";
 const GETS_FENCED: &str = "after a forced promotion, a source that can read comes to be fenced";
 const NO_DEAD_END: &str = "a planned promotion fences only a source that has just saved to the follower's stream";
+const FORCE_ENDS: &str = "a follower that has claimed by force can always take a step towards its promotion";
 
 const MAX_WRITES: u8 = 2;
 
@@ -23,6 +24,10 @@ enum Safeguard {
     WatchOnlyReads,
     /// `Claim::holds`: a planned claim names a stream.
     PlannedClaimAwaitsASave,
+    /// `forced_successor_path`: a planned claim that arrives late replaces no forced one.
+    ForcedClaimHasItsOwnFile,
+    /// `Progress::fall_back`
+    FallsBack,
 }
 
 #[derive(Debug)]
@@ -60,6 +65,8 @@ struct Side {
     stream: u8,
     is_denied: bool,
     saved: Segment,
+    /// All that the follower has yet to replay.
+    is_damaged: bool,
     claim: Option<Claim>,
     replayed: Segment,
     order: Order,
@@ -80,6 +87,9 @@ enum Step {
     Save,
     BeginStream,
     Deny,
+    Damage,
+    /// A paused gateway writes a planned claim.
+    ClaimLate,
     Look,
     Replay,
     Reload,
@@ -107,6 +117,8 @@ impl Model for Promotion {
         use Step::*;
         let all = [Write, Save, BeginStream, Deny, Look, Replay, Reload, Plan, Force, Claim, Promote];
         steps.extend(all.into_iter().flat_map(|step| [(step, 0), (step, 1)]));
+        // The sides are alike, and these do not reach across them.
+        steps.extend([(Damage, 0), (ClaimLate, 0)]);
     }
 
     fn next_state(&self, last: &State, (step, own): (Step, usize)) -> Option<State> {
@@ -115,7 +127,11 @@ impl Model for Promotion {
         let is_on_stream = side.saved.stream == side.replayed.stream;
         let seems_at_end = side.replayed == side.saved || !is_on_stream && !self.has(Safeguard::LooksBeyondAHole);
         require(
-            !side.is_promoted || matches!(step, Step::Write | Step::Save | Step::BeginStream | Step::Deny | Step::Look),
+            !side.is_promoted
+                || matches!(
+                    step,
+                    Step::Write | Step::Save | Step::BeginStream | Step::Deny | Step::Look | Step::ClaimLate
+                ),
         )?;
         match step {
             Step::Write => state.writes += u8::from(last.fenced_for.is_none() && last.writes < MAX_WRITES),
@@ -124,6 +140,11 @@ impl Model for Promotion {
             }
             Step::BeginStream => side.stream = 1,
             Step::Deny => side.is_denied = true,
+            Step::Damage => side.is_damaged = true,
+            Step::ClaimLate if side.is_promoted && !self.has(Safeguard::ForcedClaimHasItsOwnFile) => {
+                side.claim = Some(Claim::Planned { stream: side.replayed.stream })
+            }
+            Step::Replay | Step::Reload if side.is_damaged => return None,
             Step::Look if last.fenced_for.is_none() && (!side.is_denied || self.has(Safeguard::WatchOnlyReads)) => {
                 let is_in_vain =
                     matches!(side.claim?, Claim::Planned { stream } if side.is_denied || stream != side.stream);
@@ -144,7 +165,10 @@ impl Model for Promotion {
                 side.is_promoted = match side.order {
                     Order::Follow => false,
                     Order::Promote => side.claim.is_some() && side.replayed.last_for.is_some_and(is_own),
-                    Order::Force(_) => side.claim == Some(Claim::Forced) && seems_at_end,
+                    Order::Force(_) => {
+                        side.claim == Some(Claim::Forced)
+                            && (seems_at_end || side.is_damaged && self.has(Safeguard::FallsBack))
+                    }
                 };
             }
             _ => return None,
@@ -164,11 +188,17 @@ impl Model for Promotion {
                 state
                     .sides
                     .iter()
-                    .all(|it| !matches!(it.order, Order::Force(saved) if it.is_promoted && it.replayed.writes < saved))
+                    .all(|it| !matches!(it.order, Order::Force(saved) if it.is_promoted && !it.is_damaged && it.replayed.writes < saved))
             }),
             Property::<Self>::always(GETS_FENCED, |model, state| {
                 let looks = |own| model.next_state(state, (Step::Look, own)).is_some();
                 state.fenced_for.is_some() || (0..2).all(|own| !state.sides[own].is_promoted || looks(own))
+            }),
+            Property::<Self>::always(FORCE_ENDS, |model, state| {
+                let (side, steps) = (state.sides[0], [Step::Replay, Step::Reload, Step::Promote]);
+                side.claim != Some(Claim::Forced)
+                    || side.is_promoted
+                    || steps.into_iter().any(|step| model.next_state(state, (step, 0)).is_some())
             }),
             Property::<Self>::always(NO_DEAD_END, |_, state| !state.is_fenced_in_vain),
             Property::<Self>::sometimes(
@@ -200,6 +230,16 @@ fn a_follower_that_takes_a_hole_for_the_end_leaves_saved_writes_out() {
 #[test]
 fn a_source_that_looks_only_while_it_can_write_is_never_fenced() {
     assert_breaks(Promotion { without: Some(Safeguard::WatchOnlyReads) }, GETS_FENCED);
+}
+
+#[test]
+fn a_late_planned_claim_in_the_place_of_a_forced_one_leaves_the_source_unfenced() {
+    assert_breaks(Promotion { without: Some(Safeguard::ForcedClaimHasItsOwnFile) }, GETS_FENCED);
+}
+
+#[test]
+fn a_follower_that_insists_on_damaged_segments_is_never_promoted() {
+    assert_breaks(Promotion { without: Some(Safeguard::FallsBack) }, FORCE_ENDS);
 }
 
 #[test]

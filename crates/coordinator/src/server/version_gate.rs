@@ -25,6 +25,7 @@ fn first_version(intent: &Intent) -> ClusterVersion {
         ChangeReplication(ReplicationChange::PromoteWithoutDeletes | ReplicationChange::Fence(_)) => {
             ClusterVersion::V11
         }
+        ChangeJob(_, crate::JobChange::HoldDelayed(..)) => ClusterVersion::V11,
         ChangeReplication(_) | PinPresent(..) => ClusterVersion::V10,
         Write(_)
         | CreateIndex(..)

@@ -67,6 +67,12 @@ impl Job {
         Some((source, destination))
     }
 
+    fn hold(&mut self, run: RunId, now: LogTime, delay: Option<String>) {
+        if self.lease_to(run, now) {
+            self.info.delay = Since(delay);
+        }
+    }
+
     /// Tells whether the run has the lease now.
     fn lease_to(&mut self, run: RunId, now: LogTime) -> bool {
         if self.info.run == Some(run) || self.lease < now {
@@ -167,7 +173,7 @@ impl State {
         if let Some(job) = id.filter(|_| is_taken).and_then(|id| self.jobs.0.running.get_mut(&id)) {
             job.info.progress = progress.unwrap_or(std::mem::take(&mut job.info.progress));
             if answer.is_some() {
-                job.info = JobInfo { answer, run: None, ..job.info(now) };
+                job.info = JobInfo { answer, run: None, delay: Since(None), ..job.info(now) };
                 let id = job.info.id;
                 self.end_job(id);
             }
@@ -184,7 +190,8 @@ impl State {
         let mut bookmark = None;
         if let Some(job) = self.jobs.0.running.get_mut(&id) {
             match change {
-                JobChange::Hold(run) => _ = job.lease_to(run, now),
+                JobChange::Hold(run) => job.hold(run, now, None),
+                JobChange::HoldDelayed(run, reason) => job.hold(run, now, Some(reason)),
                 JobChange::Cancel => job.info.is_cancelled = true,
                 JobChange::Rethrottle(rate) => job.info.rate = rate,
             }
@@ -337,8 +344,20 @@ impl State {
         let id = JobId(self.jobs.0.last);
         let (age, progress) = Default::default();
         let (is_cancelled, run, answer) = (self.is_revoked(key), Some(run), None);
-        let info =
-            JobInfo { id, kind, description, started, rate, age, is_cancelled, run, progress, answer, effect: None };
+        let info = JobInfo {
+            id,
+            kind,
+            description,
+            started,
+            rate,
+            age,
+            is_cancelled,
+            run,
+            progress,
+            answer,
+            effect: None,
+            delay: Since(None),
+        };
         let job = Job {
             info,
             key,

@@ -89,10 +89,7 @@ impl State {
                     "its continuous backup would fence this cluster again; delete that repository, and let its task end",
                 );
             }
-            ReplicationChange::LiftFence => {
-                let replication = self.edit_replication();
-                (replication.fenced, replication.successor) = Default::default();
-            }
+            ReplicationChange::LiftFence => self.edit_replication().fenced = None,
             ReplicationChange::PromoteWithoutDeletes => {
                 self.change_replication(ReplicationChange::Order(FollowerOrder::Promote, None))?;
                 self.edit_following()?.forgets_deletes = Since(true);

@@ -82,7 +82,7 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     for Source { survivor, .. } in &mut sources {
         add_unlisted_indexes(&remains, last_epoch, survivor, &mut indexes)?;
     }
-    if report_lost_rows(&mut sources, &indexes)? {
+    if report_replication(&remains)? | report_lost_rows(&mut sources, &indexes)? {
         whole_through = remains.origin;
     }
     let lists = LISTS.iter().map(|list| Ok((list.name, list.report(&mut sources, &indexes, &mut whole_through)?)));
@@ -202,6 +202,26 @@ fn add_unlisted_indexes(
     }
     indexes.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(())
+}
+
+/// Tells whether the cluster was a follower, whose own epochs need not be any of its source's.
+fn report_replication(remains: &Remains) -> Result<bool> {
+    let replication = &remains.catalog.replication.0;
+    if let Some(epoch) = replication.fenced {
+        writeln!(
+            stdout(),
+            "This cluster was fenced at epoch {epoch}. It lacks all that its successor has taken since."
+        )?;
+    }
+    if let Some(following) = replication.follower() {
+        writeln!(
+            stdout(),
+            "This cluster was a follower, so its indexes may be half loaded, or mix several of its source's epochs. Restore \
+             from the repository [{}] instead, if that is left.",
+            following.repository
+        )?;
+    }
+    Ok(replication.follower().is_some())
 }
 
 /// Tells whether there are any.

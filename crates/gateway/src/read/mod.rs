@@ -290,7 +290,10 @@ impl Gateway {
         check(info.shown_epoch())?;
         let keep_alive = keep_alive.unwrap_or(info.keep_alive);
         let renewal = self.0.renew(pin, keep_alive, deadline);
-        let kind = Kind::Pinned { index: info.index, opened: info.opened.0, watermark: view.epoch };
+        // A follower's clients must not see what has been closed within a round.
+        let point = view.catalog.replication.0.following_at(view.epoch).and_then(|it| it.point_at(view.epoch));
+        let watermark = point.map_or(view.epoch, |point| point.epoch);
+        let kind = Kind::Pinned { index: info.index, opened: info.opened.0, watermark };
         let (open, value) = tokio::select! {
             biased;
             both = join(renewal, self.run(ticket, resources, &view, epoch, kind, body)) => both,

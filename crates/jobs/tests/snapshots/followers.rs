@@ -69,7 +69,7 @@ fn contents_of(answer: &Json) -> (u64, Contents) {
 }
 
 /// All that clients can see of a cluster whose writes are at rest, but for the epoch of the answers.
-async fn everything(rig: &Rig<'_>) -> Json {
+pub async fn everything(rig: &Rig<'_>) -> Json {
     let mut indexes = rig.get("/*?min_epoch=0&expand_wildcards=all").await;
     for (name, index) in indexes.as_object_mut().unwrap() {
         index["settings"]["index"]
@@ -102,7 +102,7 @@ async fn everything(rig: &Rig<'_>) -> Json {
     ])
 }
 
-async fn assert_alike(source: &Rig<'_>, follower: &Rig<'_>, after: &str) {
+pub async fn assert_alike(source: &Rig<'_>, follower: &Rig<'_>, after: &str) {
     await_sync(source, follower).await;
     let (wanted, found) = join(everything(source), everything(follower)).await;
     assert!(wanted == found, "after {after}, the source has\n{wanted}\nand the follower\n{found}");

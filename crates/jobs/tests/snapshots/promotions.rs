@@ -1,6 +1,6 @@
 //! Whose place a follower takes, when it may, and what it inherits.
 
-use super::followers::{COUNT_UP, REPLICATION, await_sync, follow, lift_fence, promote, status, try_once};
+use super::followers::{COUNT_UP, REPLICATION, await_sync, everything, follow, lift_fence, promote, status, try_once};
 use super::*;
 use crate::rig::for_seeds_within;
 use futures::future::join_all;
@@ -86,6 +86,152 @@ fn a_forced_follower_first_loads_the_snapshot_beyond_any_hole() {
                 source.until("it is fenced", async || status(source).await["status"] == "FENCED").await;
             })
             .await;
+        });
+    }
+}
+
+/// Gives what the source has after a write with a key, a new field and a delete, once its backup has saved that.
+async fn save_a_change(source: &Rig<'_>, name: &str) -> Json {
+    source.must(&format!("PUT /shop/_doc/{name}"), json!({"late": 1, name: "oak"})).await;
+    source.must(&format!("DELETE /shop/_doc/{name}-sold?version=9&version_type=external"), "").await;
+    assert!(try_once(source, "POST /shop/_update/count", Some(name), COUNT_UP).await.0 < 300);
+    await_coverage(source, source.contents("shop").await.0).await;
+    everything(source).await
+}
+
+#[test]
+fn a_forced_promotion_falls_back_to_the_last_whole_sync_point() {
+    for place in ["changes", "followers", "a snapshot", "a round that is taken over"] {
+        for_seeds(2, shape, async |source| {
+            source.must("PUT /shop", json!({"mappings": {"dynamic": false}, "aliases": {"live": {}}})).await;
+            source.must("PUT /shop/_doc/early?routing=r", json!({"late": 1, "size": 7})).await;
+            source.must("PUT /shop/_mapping", json!({"dynamic": true})).await;
+            source.load("old", 20).await;
+            for name in ["kept", "lost"] {
+                source.must(&format!("PUT /shop/_doc/{name}-sold"), json!({})).await;
+            }
+            with_follower(source, async |follower| {
+                let (pause, resume) = (format!("POST {REPLICATION}/_pause"), format!("POST {REPLICATION}/_resume"));
+                follower.must(&pause, "").await;
+                let whole = save_a_change(source, "kept").await;
+                if place.starts_with("a ") {
+                    follower.must(&resume, "").await;
+                    await_sync(source, follower).await;
+                    follower.must(&pause, "").await;
+                }
+                let folder = match place {
+                    "a snapshot" => "objects",
+                    "followers" => place,
+                    _ => "changes",
+                };
+                let before = source.bucket.paths(folder).await;
+                if place == "a snapshot" {
+                    remove_vault(source).await;
+                    source.must("DELETE /old/_doc/1", "").await;
+                    add_vault_anew(source).await;
+                } else {
+                    // All of these share a segment.
+                    let held = source.bucket.trap("PUT log", 0).await.unwrap();
+                    source.bucket.disarm();
+                    source.must("PUT /shop/_doc/lost", json!({"lost": "oak"})).await;
+                    source.must("DELETE /old", "").await;
+                    held.send(Ok(())).unwrap();
+                }
+                assert!(try_once(source, "POST /shop/_update/count", Some("lost"), COUNT_UP).await.0 < 300);
+                await_listing(source).await;
+                source.bucket.cut_off_all(source.cluster.shape.nodes());
+                if place == "a round that is taken over" {
+                    interrupt_a_round(follower).await;
+                }
+                let mut later = source.bucket.paths(folder).await;
+                later.retain(|it| !before.contains(it) && !it.as_ref().contains("definitions"));
+                for path in later.iter().filter(|it| it.filename() != Some("anchor")) {
+                    source.bucket.files().put(path, "?".into()).await.unwrap();
+                }
+                assert!(!follower.under_faults(promote(follower, true)).await.1);
+                source.bucket.cut_off_all(0..0);
+                let found = everything(follower).await;
+                assert!(found == whole, "after damage to {place}, it has\n{found}\nand not\n{whole}");
+                let retry = async |key| try_once(follower, "POST /shop/_update/count", Some(key), COUNT_UP).await.0;
+                assert_eq!([retry("kept").await, retry("lost").await], [409, 200]);
+                let late = follower.insist("PUT /shop/_doc/kept-sold?version=9&version_type=external", "{}").await;
+                assert_eq!(late.0, 409);
+                let has_taken_a_snapshot =
+                    follower.get("/_snapshot/vault/sync-point-*").await["snapshots"] != json!([]);
+                assert_eq!(has_taken_a_snapshot, place.starts_with("a "));
+                source.until("it is fenced", async || status(source).await["status"] == "FENCED").await;
+            })
+            .await;
+        });
+    }
+}
+
+async fn add_vault_anew(source: &Rig<'_>) {
+    source.must("PUT /_snapshot/vault", vault(json!({"continuous": true}))).await;
+    source
+        .until("it has a snapshot", async || {
+            status_of_backup(source).await["covered_time_in_millis"].as_i64() > Some(0)
+        })
+        .await;
+}
+
+/// Leaves a paused follower within the round that deletes or closes `old`, with no gateway that has read its objects.
+async fn interrupt_a_round(follower: &Rig<'_>) {
+    follower.must(&format!("POST {REPLICATION}/_resume"), "").await;
+    let has_deleted = |gateway: epochal_gateway::Gateway| async move {
+        let options = epochal_gateway::ReadOptions { min_epoch: None, pin: None, timeout: MINUTE };
+        let look = |reader: epochal_gateway::Reader| async move { Ok(reader.open_index("old").is_err()) };
+        while !gateway.at_present().read(options, look).await.unwrap().value {}
+    };
+    follower.cluster.run_on(0, has_deleted).unwrap().await.unwrap();
+    follower.bucket.cut_off_all(0..usize::MAX);
+    let nodes = Vec::from_iter(follower.cluster.shape.nodes());
+    follower.cluster.hold(&nodes, &[epochal_sim::Condition::Down], SECOND).await;
+    follower.must(&format!("POST {REPLICATION}/_pause"), "").await;
+    follower.bucket.cut_off_all(0..follower.first_caller);
+}
+
+#[test]
+fn a_point_in_time_is_not_refused_for_an_index_that_is_closed_only_beyond_the_sync_point() {
+    for_seeds(1, shape, async |source| {
+        source.load("old", 3).await;
+        with_follower(source, async |follower| {
+            let pit = follower.must("POST /old/_search/point_in_time?keep_alive=10m&min_epoch=0", "").await;
+            let search = json!({"pit": {"id": pit["pit_id"]}}).to_string();
+            follower.must(&format!("POST {REPLICATION}/_pause"), "").await;
+            source.must("POST /old/_close", "").await;
+            sleep(3 * SECOND).await;
+            interrupt_a_round(follower).await;
+            assert_eq!(follower.insist("POST /_search", &search).await.0, 200);
+            source.bucket.cut_off_all(0..0);
+            promote(follower, false).await;
+            assert_eq!(follower.insist("POST /_search", &search).await.0, 400);
+            follower.must("DELETE /_search/point_in_time/_all", "").await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_source_whose_fence_was_lifted_is_backed_up_and_followed_in_the_same_repository() {
+    for is_forced in [true, false] {
+        for_seeds(1, shape, async |source| {
+            source.load("shop", 3).await;
+            let story = async |first: &Rig, second: &Rig| {
+                for follower in [first, second] {
+                    add_vault_anew(source).await;
+                    sleep(10 * SECOND).await;
+                    assert!(takes_writes(source).await);
+                    follow(follower, json!({})).await;
+                    await_sync(source, follower).await;
+                    promote(follower, is_forced).await;
+                    source.until("it is fenced", async || status(source).await["status"] == "FENCED").await;
+                    lift_fence(source).await;
+                }
+            };
+            source
+                .with_successor(async |first| first.with_successor(async |second| story(first, second).await).await)
+                .await;
         });
     }
 }

@@ -57,7 +57,7 @@ impl Snapshots {
         if !gateway.is_at(ClusterVersion::V10, deadline.left()).await? {
             return Err(Failure::illegal("a follower needs cluster version 10, so finish the upgrade first"));
         }
-        let (status, body) = self.jobs.run::<Follow>(&self.settings, request, false).await?.into_parts();
+        let (status, body) = self.jobs.run::<Follow>(self, request, false).await?.into_parts();
         let Some(task) = serde_json::from_slice::<Json>(&body).ok().and_then(|it| it.get("task").cloned()) else {
             return Ok(Reply::new(status, body));
         };
@@ -189,7 +189,7 @@ async fn status(mut request: Request<'_>) -> Result<Reply> {
         (status["status"], status["fenced_epoch"]) = ("FENCED".into(), json!(epoch));
     }
     let Some(following) = replication.follower() else { return Ok(Reply::ok(&status)) };
-    let progress: Json = task_of(&request, following).await?.progress.parse().unwrap_or_default();
+    let progress = epochal_jobs::status_of(&task_of(&request, following).await?);
     // A read that is sent now has this sync point, or a later one.
     let present = gateway.present(deadline.left()).await?;
     let point = following.point_at(present.epoch);

@@ -2,13 +2,16 @@
 //!
 //! The backup's job looks at each turn. While it is behind, as when it cannot write, every gateway [watches](watch) in its stead.
 
-use crate::Snapshots;
 use crate::format::*;
 use crate::repository::Repository;
 use crate::store::{Store, is_damage};
+use crate::{Settings, Snapshots};
+use epochal_api::request::Request;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::Result;
 use epochal_gateway::{Gateway, ReplicationChange, ReplicationEffect};
+use futures::future::join;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -26,7 +29,14 @@ impl Claim {
         let may_be =
             gateway.known_cluster_version() >= ClusterVersion::V10 && gateway.known_replication().fenced.is_none();
         let Some(cluster) = gateway.cluster().filter(|_| may_be) else { return Ok(None) };
-        match store.peek(&successor_path(cluster)).await {
+        match join(Claim::at(store, forced_successor_path(cluster)), Claim::at(store, successor_path(cluster))).await {
+            (Ok(Some(forced)), _) | (_, Ok(Some(forced @ Claim { stream: None, .. }))) => Ok(Some(forced)),
+            (forced, planned) => forced.and(planned),
+        }
+    }
+
+    async fn at(store: &Store, path: String) -> Result<Option<Claim>> {
+        match store.peek(&path).await {
             Ok(found) => Ok(found.map(|it: Successor| Claim { successor: Some(it.name()), stream: it.stream })),
             // Its follower may be taking writes.
             Err(failure) if is_damage(&failure) => Ok(Some(Claim { successor: None, stream: None })),
@@ -44,6 +54,25 @@ impl Claim {
         let successor = self.successor.filter(|_| gateway.known_cluster_version() >= ClusterVersion::V11);
         successor.map_or(ReplicationEffect::Fence, ReplicationEffect::FenceFor)
     }
+}
+
+/// For a backup that is about to begin. The claim of a successor that has been given up would fence the cluster anew, and would keep
+/// other followers from beginning.
+pub async fn remove_lifted_claim(
+    request: &Request<'_>,
+    settings: &Arc<Settings>,
+    repository: &Repository,
+) -> Result<()> {
+    let replication = request.gateway.replication(request.deadline.left()).await?;
+    if let Some((lifted, cluster)) = replication.lifted_successor().zip(request.gateway.cluster()) {
+        let store = repository.open(settings, request.gateway).await?;
+        for path in [successor_path(cluster), forced_successor_path(cluster)] {
+            if store.sound_root::<Successor>(&path).await?.is_some_and(|it| it.name() == lifted) {
+                store.delete(&path).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub fn announce(repository: &str) {

@@ -15,7 +15,9 @@
 mod definitions;
 mod deletes;
 pub mod endpoints;
+mod fallback;
 pub mod fence;
+mod files;
 pub mod home;
 mod promotion;
 mod replay;
@@ -26,17 +28,20 @@ use crate::format::*;
 use crate::load::{self, Next};
 use crate::repository::Repository;
 use crate::store::{Store, fault, is_damage};
-use crate::{Settings, alarm, continuous};
+use crate::{Snapshots, alarm, continuous};
 use definitions::Plan;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
-use epochal_gateway::{FollowerOrder, Following, Gateway, JobEffect, JobInfo, ReplicationEffect, Work};
+use epochal_gateway::{FollowerOrder, Following, JobEffect, JobInfo, ReplicationEffect, Work};
 use epochal_jobs::{Job, Stage, Step};
-use epochal_model::{Epoch, IndexId, LogTime, WallTime};
+use epochal_model::{Epoch, IndexId, LogTime, Seq, WallTime};
+use fallback::Fallback;
+use files::Files;
 use replay::{Outcome, Round};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,9 +56,8 @@ const BEHIND: Time = 10_000;
 const TRIES_WITHOUT_LEASE: usize = 8;
 
 pub struct Follow {
-    settings: Arc<Settings>,
-    /// The one that has resumed it, or started it.
-    gateway: Gateway,
+    /// Of the gateway that has resumed it, or started it.
+    snapshots: Snapshots,
     repository: String,
     allows_stale_reads: bool,
     /// What this run has read of the repository.
@@ -63,6 +67,7 @@ pub struct Follow {
 struct Opened {
     store: Store,
     tail: Tail,
+    files: Files,
     plan: Option<Arc<Plan>>,
     manifest: Option<Arc<Manifest>>,
     window: load::Window,
@@ -105,6 +110,11 @@ pub struct Progress {
     /// What it waits for, other than the next segment.
     #[serde(default)]
     hindrance: Option<String>,
+    /// Whether a round that it has given up for a load had begun to take the source's keys.
+    #[serde(default)]
+    has_stray_keys: bool,
+    #[serde(default)]
+    fallback: Option<Fallback>,
     is_paused: bool,
     /// Of the snapshot that it loads, and of those that it has.
     total: u64,
@@ -122,6 +132,8 @@ enum Phase {
     /// Between two rounds.
     Waiting,
     Replaying(replay::Position),
+    /// It takes a snapshot for its [`Fallback`].
+    FallingBack,
 }
 
 impl Job for Follow {
@@ -130,30 +142,29 @@ impl Job for Follow {
     const GIVES_WAY_TO: Option<Work> = None;
     const CHANGES_INDEXES: bool = false;
 
-    type Context = Arc<Settings>;
+    type Context = Snapshots;
     type Cursor = Progress;
 
-    fn parse(settings: &Arc<Settings>, request: &mut Request<'_>) -> Result<Follow> {
+    fn parse(snapshots: &Snapshots, request: &mut Request<'_>) -> Result<Follow> {
         request.params.finish()?;
         let mut body = request.object("start replication")?;
         let repository = json::string("leader_alias", body.require("leader_alias")?)?;
         let allows_stale_reads = body.read("allow_stale_reads", json::flag)?.unwrap_or(false);
         body.drop_default("leader_index", "_all".into());
         body.finish()?;
-        if settings.is_empty() {
+        if snapshots.settings.is_empty() {
             return Err(fault(&repository, "this gateway has neither a --snapshot-folder nor --s3-clients"));
         }
-        let (settings, gateway) = (settings.clone(), request.gateway.clone());
-        Ok(Follow { settings, gateway, repository, allows_stale_reads, opened: None })
+        Ok(Follow { snapshots: snapshots.clone(), repository, allows_stale_reads, opened: None })
     }
 
     async fn is_fit(&mut self, task: &JobInfo) -> bool {
         if continuous::status(task, "error").is_null() {
             return true;
         }
-        let repositories = Repository::all(&self.gateway, SILENCE).await.unwrap_or_default();
+        let repositories = Repository::all(&self.snapshots.gateway, SILENCE).await.unwrap_or_default();
         match repositories.into_iter().find(|it| it.name == self.repository) {
-            Some(repository) => repository.open(&self.settings, &self.gateway).await.is_ok(),
+            Some(repository) => self.can_open(&repository).await,
             None => true,
         }
     }
@@ -163,7 +174,8 @@ impl Job for Follow {
     }
 
     async fn begin(&mut self, step: &mut Step) -> Result<Stage<Progress>> {
-        let (repository, source, beacon) = endpoints::find_source(step, &self.settings, &self.repository).await?;
+        let (repository, source, beacon) =
+            endpoints::find_source(step, &self.snapshots.settings, &self.repository).await?;
         let allows_stale_reads = self.allows_stale_reads;
         ask_for(step, ReplicationEffect::Begin { repository: self.repository.clone(), allows_stale_reads });
         let (offset, after, blueprint, has_last, has_claimed, is_paused, error) = Default::default();
@@ -184,6 +196,8 @@ impl Job for Follow {
             loaded_by: None,
             deletes_left: None,
             hindrance: None,
+            has_stray_keys: false,
+            fallback: None,
             is_paused,
             total: 0,
             documents: 0,
@@ -212,10 +226,11 @@ impl Job for Follow {
             Some(opened) => opened,
             None => {
                 sleep(if progress.error.is_some() { PAUSE } else { Duration::ZERO }).await;
-                match progress.repository.open(&self.settings, step.gateway()).await {
+                match progress.repository.open(&self.snapshots.settings, step.gateway()).await {
                     Ok(store) => {
                         let (plan, manifest, window, goal) = Default::default();
-                        Opened { tail: Tail::new(store.clone()), store, plan, manifest, window, goal }
+                        let files = Files::new(store.clone(), step.gateway().host());
+                        Opened { tail: Tail::new(store.clone()), files, store, plan, manifest, window, goal }
                     }
                     Err(failure) if progress.error.is_none() => return Err(failure),
                     Err(_) => {
@@ -226,13 +241,18 @@ impl Job for Follow {
             }
         };
         let mut next = progress.clone();
-        let end = match opened.advance(step, &mut next, &following).await {
+        let outcome = match progress.fallback {
+            Some(_) => opened.go_back((step, &self.snapshots), &mut next, &following).await,
+            None => opened.advance(step, &mut next, &following).await,
+        };
+        let end = match outcome {
             Ok(end) => end,
-            Err(failure)
-                if is_damage(&failure)
-                    && let Some(beacon) = opened.later_beacon(progress).await? =>
-            {
-                return progress.reload(step, beacon).await.map(|()| None);
+            Err(damage) if is_damage(&damage) && progress.fallback.is_none() => {
+                return match opened.later_beacon(progress).await? {
+                    Some(beacon) => progress.reload(step, beacon).await.map(|()| None),
+                    None if progress.may_fall_back(step, &following) => Ok(progress.fall_back(step, damage)),
+                    None => Err(damage),
+                };
             }
             Err(failure) => return Err(failure),
         };
@@ -244,9 +264,10 @@ impl Job for Follow {
         None
     }
 
-    fn fail(&self, _: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+    fn fail(&self, step: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
         if progress.error.is_none() {
-            alarm::raise(format_args!("the follower of [{}] is falling behind: {}", self.repository, failure.reason));
+            let what = format!("the follower of [{}] is falling behind: {}", self.repository, failure.reason);
+            alarm::raise_once_kept(step, what);
         } else {
             alarm::repeat();
         }
@@ -280,17 +301,21 @@ impl Follow {
     async fn await_store(&self, repository: &Repository) {
         for _ in 0..TRIES_WITHOUT_LEASE {
             sleep(Duration::from_secs(1)).await;
-            if repository.open(&self.settings, &self.gateway).await.is_ok() {
+            if self.can_open(repository).await {
                 return;
             }
         }
+    }
+
+    async fn can_open(&self, repository: &Repository) -> bool {
+        repository.open(&self.snapshots.settings, &self.snapshots.gateway).await.is_ok()
     }
 }
 
 impl Progress {
     /// Begins again, with new indexes. The last sync point keeps the old ones readable.
     async fn load(&mut self, step: &Step, beacon: Beacon) -> Result<()> {
-        self.offset = following(step).await?.last_index;
+        (self.offset, self.has_stray_keys) = (following(step).await?.last_index, self.has_later_keys());
         (self.after, self.beacon, self.phase) = (beacon.after, beacon, Phase::Loading(Default::default(), None));
         (self.blueprint, self.has_last, self.total, self.documents, self.error) = Default::default();
         (self.snapshot_time, self.loaded_by, self.deletes_left, self.hindrance) = Default::default();
@@ -301,8 +326,13 @@ impl Progress {
 
     async fn reload(&mut self, step: &Step, beacon: Beacon) -> Result<()> {
         let (name, after, snapshot) = (&self.repository.name, self.after, &beacon.snapshot);
-        alarm::raise(format_args!("the follower of [{name}] cannot go on from epoch {after}, and loads [{snapshot}]"));
-        self.load(step, beacon).await
+        let what = format!("the follower of [{name}] cannot go on from epoch {after}, and loads [{snapshot}]");
+        self.load(step, beacon).await.map(|()| alarm::raise_once_kept(step, what))
+    }
+
+    /// Whether the coordinator has keys from after the last sync point.
+    fn has_later_keys(&self) -> bool {
+        self.has_stray_keys || matches!(self.phase, Phase::Replaying(at) if at.has_taken_keys())
     }
 }
 
@@ -314,6 +344,7 @@ impl Opened {
         following: &Following,
     ) -> Result<Option<Stage<Progress>>> {
         self.tail.seek(&progress.beacon.stream, progress.after);
+        self.files.keep(self.tail.segments().iter());
         self.note_earlier_fence(step, progress).await?;
         match progress.phase {
             _ if following.order == FollowerOrder::Force && !progress.has_forced => {
@@ -321,10 +352,12 @@ impl Opened {
             }
             Phase::Loading(at, mapped) => self.load(step, progress, at, mapped).await?,
             Phase::Replaying(at) => self.replay(step, progress, at).await?,
-            Phase::Beginning | Phase::Waiting => match self.see_to_promotion(step, progress, following).await? {
-                ControlFlow::Break(end) => return Ok(end),
-                ControlFlow::Continue(()) => self.wait(step, progress, following.order).await?,
-            },
+            Phase::Beginning | Phase::Waiting | Phase::FallingBack => {
+                match self.see_to_promotion(step, progress, following).await? {
+                    ControlFlow::Break(end) => return Ok(end),
+                    ControlFlow::Continue(()) => self.wait(step, progress, following.order).await?,
+                }
+            }
         }
         Ok(None)
     }
@@ -340,7 +373,7 @@ impl Opened {
                 return Ok(());
             } else if began.elapsed() > SILENCE {
                 match self.outlook(progress).await? {
-                    Outlook::More => {}
+                    Outlook::More | Outlook::Growth => {}
                     Outlook::End => return Ok(()),
                     Outlook::Snapshot(beacon) => return progress.reload(step, beacon).await,
                     Outlook::Gap(reason) => {
@@ -357,7 +390,7 @@ impl Opened {
                 break;
             }
         }
-        let at = replay::Position::begin(&self.tail).ok_or_else(Failure::panic)?;
+        let at = replay::Position::begin(&self.tail, &mut self.files, load::room(step) / 2).await?;
         self.replay(step, progress, at).await
     }
 
@@ -368,18 +401,21 @@ impl Opened {
     async fn replay(&mut self, step: &mut Step, progress: &mut Progress, mut at: replay::Position) -> Result<()> {
         let segments = &self.tail.through(at.through).await?;
         let last = segments.last().ok_or_else(Failure::panic)?;
-        let plan = &self.plan(last, progress.offset).await?;
+        let plan = &self.plan(&last.followed().blueprint, progress.offset).await?;
         let loaded = progress.blueprint.is_none().then_some(progress.beacon.epoch);
         let is_exact = progress.blueprint.as_ref() == Some(&plan.object);
-        let round = Round { step, store: &self.store, plan, segments, loaded, is_exact };
+        let round = Round { step, store: &self.store, held: self.files.held(), plan, segments, loaded, is_exact };
         let outcome = tokio::select! {
             biased;
             outcome = round.advance(&mut at) => outcome?,
-            never = self.tail.read_ahead() => match never {},
+            never = self.tail.read_ahead(&mut self.files, load::room(step)) => match never {},
         };
         progress.phase = Phase::Replaying(at);
         match outcome {
-            Outcome::Adopt(adoption) => ask_for(step, ReplicationEffect::Adopt(adoption.into())),
+            Outcome::Adopt(count, adoption) => {
+                ask_for(step, ReplicationEffect::Adopt(adoption.into()));
+                progress.changes += count as u64;
+            }
             Outcome::Wrote(count) => progress.changes += count as u64,
             Outcome::Ended(count, adoption) => {
                 self.note_deletes(progress, plan, last).await?;
@@ -387,7 +423,7 @@ impl Opened {
                 ask_for(step, ReplicationEffect::Reach(adoption.into(), last.epoch, WallTime(last.time)));
                 (progress.after, progress.phase, progress.hindrance) = (last.epoch, Phase::Waiting, None);
                 (progress.blueprint, progress.has_last) = (Some(plan.object.clone()), last.followed().is_last);
-                progress.changes += count as u64;
+                (progress.changes, progress.has_stray_keys) = (progress.changes + count as u64, false);
             }
         }
         Ok(())
@@ -405,16 +441,26 @@ impl Opened {
         progress.snapshot_time = Some(manifest.head.started);
         let first = self.first_segment(&progress.beacon).await?;
         progress.loaded_by = first.log_time;
-        let plan = self.plan(&first, progress.offset).await?;
+        let plan = self.plan(&first.followed().blueprint, progress.offset).await?;
+        self.load_from(step, progress, (&manifest, &plan, &first.followed().seqs), (at, mapped)).await
+    }
+
+    /// `seqs` are like [`ForFollowers::seqs`].
+    async fn load_from(
+        &self,
+        step: &mut Step,
+        progress: &mut Progress,
+        (manifest, plan, seqs): (&Manifest, &Plan, &BTreeMap<IndexId, Seq>),
+        (mut at, mapped): (load::Position, Option<(usize, usize)>),
+    ) -> Result<()> {
         let kept = manifest.indexes.iter().filter(|(id, _)| plan.destination(**id).is_some());
         let (ids, counts): (Vec<IndexId>, Vec<u64>) = kept.map(|(&id, contents)| (id, contents.documents)).unzip();
         progress.total = counts.into_iter().sum();
-        let mut at = at;
         progress.phase = loop {
-            match load::next(&manifest, ids.get(at.index).copied(), at) {
+            match load::next(manifest, ids.get(at.index).copied(), at) {
                 Next::End if progress.documents != progress.total => {
                     let reason = format!("has {} documents, where it states {}", progress.documents, progress.total);
-                    return Err(self.store.damaged(&progress.beacon.snapshot, reason));
+                    return Err(self.store.damaged(&manifest.head.name, reason));
                 }
                 Next::End => break Phase::Waiting,
                 Next::Skip(next) => at = next,
@@ -423,14 +469,14 @@ impl Opened {
                     let own = mapping.and_then(|mapping| plan.last_epoch_of(id, mapping)).unwrap_or(all);
                     let epoch_of = |other| (other <= id).then_some(if other == id { own } else { all });
                     let mut adoption = plan.as_of(step, epoch_of).await?;
-                    adoption.seqs = plan.own_seqs(first.followed().seqs.range(id..=id));
+                    adoption.seqs = plan.own_seqs(seqs.range(id..=id));
                     ask_for(step, ReplicationEffect::Adopt(adoption.into()));
                     break Phase::Loading(at, Some((at.index, at.pass)));
                 }
                 Next::List(..) => {
                     let (id, way) = (ids[at.index], (&self.store, &self.window));
                     let destination = plan.destination(id).ok_or_else(Failure::panic)?;
-                    let (next, count) = load::some(step, way, (&manifest, id), at, destination).await?;
+                    let (next, count) = load::some(step, way, (manifest, id), at, destination).await?;
                     progress.documents += count;
                     break Phase::Loading(next, mapped);
                 }
@@ -441,12 +487,14 @@ impl Opened {
 
     /// The source's, if it names a snapshot that lies beyond a segment which is missing or damaged.
     async fn later_beacon(&self, progress: &Progress) -> Result<Option<Beacon>> {
-        let beacon: Option<Beacon> = self.store.root(&beacon_path(progress.source)).await?;
-        Ok(beacon.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)))
+        let beacon = self.store.sound_root::<Beacon>(&beacon_path(progress.source)).await?;
+        match beacon.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)) {
+            None if progress.has_forced => self.unlit_beacon(progress).await,
+            beacon => Ok(beacon),
+        }
     }
 
-    async fn plan(&mut self, segment: &Segment, offset: u32) -> Result<Arc<Plan>> {
-        let object = &segment.followed().blueprint;
+    async fn plan(&mut self, object: &Object, offset: u32) -> Result<Arc<Plan>> {
         Ok(match self.plan.clone().filter(|plan| (&plan.object, plan.offset) == (object, offset)) {
             Some(plan) => plan,
             None => self.plan.insert(Plan::load(&self.store, object, offset).await?.into()).clone(),

@@ -5,7 +5,6 @@
 use super::tail::Outlook;
 use super::{Opened, Progress, ask_for, endpoints};
 use crate::format::*;
-use crate::store::is_damage;
 use epochal_api::reply::Reply;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
@@ -30,16 +29,19 @@ impl Opened {
         let is_whole = progress.has_last && !progress.has_rival;
         match following.order {
             _ if progress.blueprint.is_none() => Ok(Continue(())),
-            FollowerOrder::Force if is_whole => Ok(promote(step, progress, true)),
+            FollowerOrder::Force if is_whole => Ok(Break(Some(promote(step, progress, true)))),
             FollowerOrder::Force if self.tail.segments().is_empty() => match self.outlook(progress).await? {
-                Outlook::More => Ok(Continue(())),
+                Outlook::More | Outlook::Growth => Ok(Continue(())),
                 Outlook::Snapshot(beacon) => progress.reload(step, beacon).await.map(|()| Break(None)),
-                Outlook::End | Outlook::Gap(_) => Ok(promote(step, progress, false)),
+                Outlook::Gap(_) if let Some(beacon) = self.unlit_beacon(progress).await? => {
+                    progress.reload(step, beacon).await.map(|()| Break(None))
+                }
+                Outlook::End | Outlook::Gap(_) => Ok(Break(Some(promote(step, progress, false)))),
             },
             FollowerOrder::Promote if progress.has_rival => self.withdraw(step, progress).await,
             FollowerOrder::Promote if progress.awaits_deletes(step, following) => Ok(Continue(())),
             FollowerOrder::Promote if !progress.has_claimed => self.claim_once_caught_up(step, progress).await,
-            FollowerOrder::Promote if is_whole => Ok(promote(step, progress, true)),
+            FollowerOrder::Promote if is_whole => Ok(Break(Some(promote(step, progress, true)))),
             _ => Ok(Continue(())),
         }
     }
@@ -56,7 +58,7 @@ impl Opened {
             }
             match self.outlook(progress).await? {
                 Outlook::More => {}
-                Outlook::End => break,
+                Outlook::End | Outlook::Growth => break,
                 Outlook::Snapshot(beacon) => return progress.reload(step, beacon).await.map(|()| Break(None)),
                 Outlook::Gap(_) => return Ok(Continue(())),
             }
@@ -71,7 +73,7 @@ impl Opened {
             let first: Successor = self.store.required(&path).await?;
             if !is_own(step, progress, first.name()) {
                 return self.withdraw(step, progress).await;
-            } else if first.stream != claim.stream {
+            } else if first.stream.is_some() && first.stream != claim.stream {
                 self.store.replace_root(&path, &claim).await?;
             }
         }
@@ -81,10 +83,34 @@ impl Opened {
 
     /// Tells the source to stop, whatever state its backup is in, and whoever has claimed its place before.
     pub(super) async fn claim_by_force(&self, step: &Step, progress: &mut Progress) -> Result<()> {
-        let claim = Successor { cluster: own_number(step)?, stream: None, token: progress.token };
+        // It has another name than the planned one, whose fence may have been lifted since.
+        let claim = Successor { cluster: own_number(step)?, stream: None, token: progress.token.map(|it| !it) };
+        if step.gateway().known_cluster_version() >= ClusterVersion::V11 {
+            self.store.replace_root(&forced_successor_path(progress.source), &claim).await?;
+        }
         self.store.replace_root(&successor_path(progress.source), &claim).await?;
         (progress.has_claimed, progress.has_forced) = (true, true);
         Ok(())
+    }
+
+    /// What the source would have written for its newest snapshot, if that is later than all that the follower has. It may have
+    /// been lost before it could, or its beacon may be damaged.
+    pub(super) async fn unlit_beacon(&self, progress: &Progress) -> Result<Option<Beacon>> {
+        let (manifests, streams) = (self.store.roots().await?.manifests, self.store.streams().await?);
+        let heads = manifests.iter().rev().map(|it| &it.head);
+        let heads = heads.filter(|it| it.cluster == progress.source && it.has_originals);
+        for head in heads.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)) {
+            for (stream, afters) in streams.iter().filter(|(stream, _)| head.is_base_of(stream)) {
+                // A snapshot that begins at a segment's very end is marked by the next.
+                for &after in afters.iter().rev().filter(|&&after| after <= head.epoch).take(2) {
+                    let beacon = Beacon::of(head, stream.clone(), after);
+                    if self.store.sound_segment(stream, after).await?.is_some_and(|it| beacon.may_begin_with(&it)) {
+                        return Ok(Some(beacon));
+                    }
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Goes back to following, since the place is another's.
@@ -120,23 +146,21 @@ impl Opened {
     }
 
     async fn has_own_claim(&self, step: &Step, progress: &Progress) -> Result<bool> {
-        match self.store.root::<Successor>(&successor_path(progress.source)).await {
-            Err(failure) if is_damage(&failure) => Ok(false),
-            claim => Ok(claim?.is_some_and(|it| is_own(step, progress, it.name()))),
-        }
+        let claim = self.store.sound_root::<Successor>(&successor_path(progress.source)).await?;
+        Ok(claim.is_some_and(|it| is_own(step, progress, it.name())))
     }
 }
 
 /// Whether a [name](Successor::name) is this follower's. It has had no token before cluster version 11, or if it was forced at once.
 fn is_own(step: &Step, progress: &Progress, name: u64) -> bool {
-    [progress.token, step.gateway().cluster()].contains(&Some(name))
+    [progress.token, progress.token.map(|it| !it), step.gateway().cluster()].contains(&Some(name))
 }
 
 fn own_number(step: &Step) -> Result<u64> {
     step.gateway().cluster().ok_or_else(Failure::panic)
 }
 
-fn promote(step: &mut Step, progress: &Progress, is_lossless: bool) -> Flow {
+pub(super) fn promote(step: &mut Step, progress: &Progress, is_lossless: bool) -> Stage<Progress> {
     ask_for(step, ReplicationEffect::Promote(is_lossless));
-    Break(Some(Stage::ended(Reply::ok(&endpoints::promoted(progress.after, is_lossless)))))
+    Stage::ended(Reply::ok(&endpoints::promoted(progress.after, is_lossless)))
 }

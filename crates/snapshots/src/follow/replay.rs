@@ -4,13 +4,15 @@
 //! written. Its segments share their definitions.
 
 use super::definitions::Plan;
+use super::files::{Files, Held};
 use super::tail::{MAX_SEGMENTS, Tail};
 use crate::format::*;
-use crate::lanes::{Dealt, Lanes};
+use crate::lanes::{BATCHES_OF_A_FOLLOWER, Dealt, Lanes};
 use crate::load::Line;
 use crate::store::Store;
+use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_dsl::failure::Result;
+use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::Adoption;
 use epochal_jobs::Step;
 use epochal_model::Epoch;
@@ -39,18 +41,29 @@ pub struct Position {
 }
 
 impl Position {
-    /// For as many of the segments that have been read as can share a round, if there are any.
-    pub fn begin(tail: &Tail) -> Option<Position> {
-        let first = tail.segments().front()?;
+    /// For as many of the segments that have been read as can share a round. It ends before any later one whose objects are
+    /// damaged, or find no room.
+    pub async fn begin(tail: &Tail, files: &mut Files, room: usize) -> Result<Position> {
+        let first = tail.segments().front().ok_or_else(Failure::panic)?;
         let is_alike = |it: &&Arc<Segment>| it.followed().blueprint == first.followed().blueprint;
-        let last = tail.segments().iter().take(MAX_SEGMENTS).take_while(is_alike).last()?;
-        Some(Position { through: last.epoch, keys: 0, stage: 0, is_mapped: false, page: 0 })
+        let alike = Vec::from_iter(tail.segments().iter().take(MAX_SEGMENTS).take_while(is_alike).cloned());
+        let fetched = files.fetch(&alike, room).await;
+        let last = match alike.iter().take_while(|it| files.has_all_of(it)).last() {
+            Some(last) => last,
+            None => fetched.map(|()| first)?,
+        };
+        Ok(Position { through: last.epoch, keys: 0, stage: 0, is_mapped: false, page: 0 })
+    }
+
+    pub fn has_taken_keys(&self) -> bool {
+        self.keys > 0
     }
 }
 
 pub struct Round<'a> {
     pub step: &'a Step,
     pub store: &'a Store,
+    pub held: Held,
     pub plan: &'a Arc<Plan>,
     pub segments: &'a [Arc<Segment>],
     /// The snapshot's epoch, if this is the first round after it.
@@ -60,8 +73,8 @@ pub struct Round<'a> {
 }
 
 pub enum Outcome {
-    /// The coordinator must do this first.
-    Adopt(Adoption),
+    /// So many changes have been written, and the coordinator must now do this.
+    Adopt(usize, Adoption),
     /// Some changes have been written.
     Wrote(usize),
     /// So many more have, and with this the follower is at the round's end.
@@ -70,45 +83,64 @@ pub enum Outcome {
 
 impl Round<'_> {
     pub async fn advance(&self, at: &mut Position) -> Result<Outcome> {
-        let (stages, keys) = (self.stages(), self.keys());
+        let stages = self.stages();
         let until = stages[at.stage];
-        if !at.is_mapped || at.keys < keys.len() {
-            let mut adoption = match at.is_mapped || self.keeps_definitions() {
+        if !at.is_mapped {
+            let mut adoption = match self.keeps_definitions() {
                 true => Adoption::default(),
                 false => self.plan.as_of(self.step, |_| Some(until)).await?,
             };
-            let reads = Vec::from_iter(keys[at.keys..].iter().map(|object| self.store.text(object)));
-            let (mut texts, mut records) = (stream::iter(reads).buffered(PAGES_AT_ONCE), Vec::new());
-            while records.len() < KEY_BYTES_FOR_A_STEP
-                && let Some(text) = texts.try_next().await?
-            {
-                records.extend_from_slice(&text);
-                at.keys += 1;
-            }
-            adoption.keys = records.into();
             adoption.seqs = self.plan.own_seqs(self.segments.iter().flat_map(|it| &it.followed().seqs));
-            if let Some(last) =
-                self.segments.last().filter(|_| self.step.gateway().known_cluster_version() >= ClusterVersion::V11)
-            {
-                (adoption.source_time, adoption.least_seq) = (Since(last.log_time), Since(last.followed().least_seq));
-            }
             at.is_mapped = true;
-            return Ok(Outcome::Adopt(adoption));
+            return Ok(Outcome::Adopt(0, adoption));
         }
         let after = at.stage.checked_sub(1).map(|stage| stages[stage]).max(self.loaded).unwrap_or_default();
         let most = self.step.gateway().host().limit(PAGES_FOR_A_STEP).max(4);
         let pages = Vec::from_iter(self.pages().skip(at.page).take(most).cloned());
-        let (page, count) = (at.page + pages.len(), self.write(pages, (after, until)).await?);
-        if page < self.pages().count() {
-            at.page = page;
+        at.page += pages.len();
+        let count = self.write(pages, (after, until)).await?;
+        if at.page < self.pages().count() {
+            return Ok(Outcome::Wrote(count));
         } else if at.stage + 1 < stages.len() {
             *at = Position { stage: at.stage + 1, is_mapped: false, page: 0, ..*at };
-        } else if self.keeps_definitions() {
-            return Ok(Outcome::Ended(count, Adoption::default()));
-        } else {
-            return Ok(Outcome::Ended(count, self.plan.exactly(self.step).await?));
+            return Ok(Outcome::Wrote(count));
         }
-        Ok(Outcome::Wrote(count))
+        let keys = self.keys();
+        let records = self.next_keys(&keys, at).await?;
+        let mut adoption = match at.keys < keys.len() || self.keeps_definitions() {
+            true => Adoption::default(),
+            false => self.plan.exactly(self.step).await?,
+        };
+        adoption.keys = records.into();
+        if let Some(last) =
+            self.segments.last().filter(|_| self.step.gateway().known_cluster_version() >= ClusterVersion::V11)
+        {
+            (adoption.source_time, adoption.least_seq) = (Since(last.log_time), Since(last.followed().least_seq));
+        }
+        Ok(if at.keys < keys.len() { Outcome::Adopt(count, adoption) } else { Outcome::Ended(count, adoption) })
+    }
+
+    /// No key can be taken back. So they come after all writes, and the first step that takes some sees that all are sound.
+    async fn next_keys(&self, keys: &[Object], at: &mut Position) -> Result<Vec<u8>> {
+        let reads = Vec::from_iter(keys[at.keys..].iter().map(|object| self.text(object)));
+        let (mut texts, mut records, is_first) =
+            (stream::iter(reads).buffered(PAGES_AT_ONCE), Vec::new(), at.keys == 0);
+        while (is_first || records.len() < KEY_BYTES_FOR_A_STEP)
+            && let Some(text) = texts.try_next().await?
+        {
+            if records.len() < KEY_BYTES_FOR_A_STEP {
+                records.extend_from_slice(&text);
+                at.keys += 1;
+            }
+        }
+        Ok(records)
+    }
+
+    async fn text(&self, object: &Object) -> Result<Bytes> {
+        match self.held.get(object) {
+            Some(packed) => self.store.unpack(object, packed.clone()).await,
+            None => self.store.text(object).await,
+        }
     }
 
     /// Whether the source has had the same definitions throughout as the follower has.
@@ -141,7 +173,7 @@ impl Round<'_> {
 
     /// Writes the changes of some pages that lie between two epochs, and counts them.
     async fn write(&self, pages: Vec<Changes>, epochs: (Epoch, Epoch)) -> Result<usize> {
-        let (lanes, writing) = Lanes::open(self.step);
+        let (lanes, writing) = Lanes::open(self.step, BATCHES_OF_A_FOLLOWER);
         let reads = Vec::from_iter(pages.into_iter().map(|page| self.read(page, epochs)));
         let deal = async move {
             let (mut pages, mut count) = (stream::iter(reads).buffered(PAGES_AT_ONCE), 0);
@@ -155,7 +187,7 @@ impl Round<'_> {
     }
 
     async fn read(&self, Changes { index, object, .. }: Changes, (after, until): (Epoch, Epoch)) -> Result<Dealt> {
-        let (text, plan) = (self.store.text(&object).await?, self.plan.clone());
+        let (text, plan) = (self.text(&object).await?, self.plan.clone());
         let parse = move || {
             let (destination, mut changes) = (plan.destination(index).expect("it is in the plan"), Dealt::default());
             for line in lines(&text) {

@@ -1,10 +1,12 @@
 //! Reads a stream's segments as they appear, ahead of their replay.
 
+use super::files::Files;
 use super::home::ADVICE;
 use crate::format::*;
 use crate::store::{Store, Streams, fault, is_damage};
 use epochal_dsl::failure::Result;
 use epochal_model::Epoch;
+use futures::future::join;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
@@ -23,6 +25,8 @@ pub const SILENCE: Duration = Duration::from_secs(7);
 pub enum Outlook {
     /// The next one, which has now been read too.
     More,
+    /// The same, but it has appeared only now, so that the log ended just before it.
+    Growth,
     /// Nothing.
     End,
     /// A snapshot from after a segment that is missing or damaged.
@@ -99,13 +103,10 @@ impl Tail {
         // While its own stream grows, another is that of a copy of the source.
         let is_growing = self.grew.is_some_and(|it| it.elapsed() < SILENCE);
         beyond.retain(|stream, _| *stream == self.stream || !is_growing && is_stream_of(stream, source));
-        let beacon = match self.store.required::<Beacon>(&path).await {
-            Err(failure) if is_damage(&failure) && beyond.is_empty() => None,
-            beacon => Some(beacon?),
-        };
+        let beacon = self.store.sound_root::<Beacon>(&path).await?;
         // The log had passed all that they name. So a segment that is still missing will never come.
         Ok(if self.has_next().await? {
-            Outlook::More
+            Outlook::Growth
         } else if let Some(beacon) = beacon.filter(|it| it.epoch > end.max(loaded)) {
             Outlook::Snapshot(beacon)
         } else if let Some(stream) = self.sequel_in_doubt(&beyond).await? {
@@ -163,8 +164,21 @@ impl Tail {
     }
 
     /// For the time in which earlier ones are written. A failure is met again by whoever needs that segment.
-    pub async fn read_ahead(&mut self) -> Infallible {
-        while self.segments.len() < 2 * MAX_SEGMENTS && self.look().await.is_ok() {}
+    pub async fn read_ahead(&mut self, files: &mut Files, room: usize) -> Infallible {
+        loop {
+            let known = Vec::from_iter(self.segments.iter().cloned());
+            let look = async {
+                while self.segments.len() == known.len() {
+                    if known.len() >= 2 * MAX_SEGMENTS || self.look().await.is_err() {
+                        return false;
+                    }
+                }
+                true
+            };
+            if !matches!(join(look, files.fetch(&known, room)).await, (true, Ok(()))) {
+                break;
+            }
+        }
         pending().await
     }
 

@@ -175,7 +175,7 @@ impl Job for Restore {
         }
         let plan = self.plan(store, &origin, job).await?;
         let chosen = &plan.chosen;
-        chosen.iter().try_for_each(|(_, it)| self.aliases_of(&it.json()?).map(drop))?;
+        self.aliases.iter().try_for_each(|it| it.check_aliases(chosen))?;
         let taken = |reader: Reader| async move {
             let aliases = BTreeSet::from_iter(reader.aliases().map(|(alias, _)| &alias.name));
             Ok(chosen.iter().map(|it| it.0.clone()).find(|name| aliases.contains(name) || reader.index(name).is_ok()))
@@ -261,7 +261,7 @@ impl Job for Restore {
             }
             Phase::Revealed => match step.effect().map_err(Failure::from) {
                 Ok(_) => return Ok(Some(succeed(step, &plan, progress).await)),
-                Err(failure) => return Ok(Some(self.give_up(progress, failure))),
+                Err(failure) => return Ok(Some(self.give_up(step, progress, failure))),
             },
             Phase::Revealing | Phase::Discarding(..) => return reveal(step, &plan, progress).await.map(Some),
         };
@@ -288,7 +288,7 @@ impl Job for Restore {
                 let reason = format!("all is restored, but the indexes cannot be listed: {}", failure.reason);
                 Stage::ended(fault(&self.repository, reason).into())
             }
-            _ => self.give_up(progress, failure),
+            _ => self.give_up(step, progress, failure),
         }
     }
 
@@ -392,8 +392,8 @@ impl Restore {
         look_up(step, &token).await?.ok_or_else(|| created.err().unwrap_or(Error::no_such_index(name).into()))
     }
 
-    fn give_up(&self, progress: &Progress, failure: Failure) -> Stage<Progress> {
-        alarm::raise(format_args!("the {} has failed: {}", self.description(), failure.reason));
+    fn give_up(&self, step: &Step, progress: &Progress, failure: Failure) -> Stage<Progress> {
+        alarm::raise_once_kept(step, format!("the {} has failed: {}", self.description(), failure.reason));
         Stage::Running(Progress { phase: Phase::Discarding(failure.status, failure.reason), ..progress.clone() })
     }
 
@@ -487,7 +487,7 @@ fn fenced(step: &Step) -> Gateway {
 }
 
 async fn send(step: &Step, url: &str, body: &Json) -> Result<()> {
-    call(Request { gateway: &fenced(step), ..step.request() }, &(), "PUT", url, body).await
+    call(Request { gateway: &fenced(step), ..step.request() }, &(), "PUT", url, body).await.map(drop)
 }
 
 async fn look_up(step: &Step, name: &str) -> Result<Option<IndexId>> {

@@ -1,10 +1,12 @@
 //! The new names of a restore's indexes and aliases. As in OpenSearch, they come from Java's `replaceAll`.
 
+use crate::format::Definition;
 use crate::mappings::saved_aliases;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object as Body};
 use epochal_source::Substitution;
 use serde_json::{Map, Value as Json};
+use std::collections::BTreeMap;
 
 pub struct Renaming(Option<Substitution>);
 
@@ -27,16 +29,26 @@ impl Renaming {
         Ok(self.0.as_ref().map_or(Ok(name.into()), |it| it.apply(name))?)
     }
 
-    /// Those of an index's definition. Two may become one only if they are alike, since one's filter would be lost.
+    /// Those of an index's definition.
     pub fn aliases(&self, definition: &Json) -> Result<Map<String, Json>> {
-        let mut all = Map::new();
-        for (name, alias) in saved_aliases(definition) {
-            let new = self.apply(&name)?;
-            if all.insert(new.clone(), alias.clone()).is_some_and(|other| other != alias) {
+        saved_aliases(definition).into_iter().map(|(name, alias)| Ok((self.apply(&name)?, alias))).collect()
+    }
+
+    /// Two may become one only if they mean the same, since a filter would be lost, or a search would find another's documents.
+    pub fn check_aliases(&self, indexes: &[(String, Definition)]) -> Result<()> {
+        let (mut meanings, mut renamed) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (index, definition) in indexes {
+            for (name, alias) in saved_aliases(&definition.json()?) {
+                meanings.entry(name).or_default().push((index, alias));
+            }
+        }
+        for (name, meaning) in &meanings {
+            let new = self.apply(name)?;
+            if renamed.insert(new.clone(), meaning).is_some_and(|other| other != meaning) {
                 return Err(Failure::illegal(format!("several different aliases would be renamed to [{new}]")));
             }
         }
-        Ok(all)
+        Ok(())
     }
 }
 

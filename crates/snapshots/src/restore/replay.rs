@@ -4,7 +4,7 @@
 
 use super::{Origin, Plan};
 use crate::format::*;
-use crate::lanes::{Dealt, Lanes};
+use crate::lanes::{BATCHES_OF_A_RESTORE, Dealt, Lanes};
 use crate::load::Line;
 use crate::store::Store;
 use epochal_dsl::failure::{Failure, Result};
@@ -86,7 +86,7 @@ async fn write_until_remapped(
     rest: &mut BoxStream<'_, Result<Stretch>>,
     count: &mut u64,
 ) -> Result<Option<Stretch>> {
-    let (lanes, writing) = Lanes::open(step);
+    let (lanes, writing) = Lanes::open(step, BATCHES_OF_A_RESTORE);
     let deal = async move {
         let mut given = BTreeMap::new();
         while let Some(Stretch { place, mapping, changes, .. }) =
