@@ -685,6 +685,9 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [K24: a limited key sorted by a field that was hidden from it](v11-k24-limited-key-sorted-by-a-hidden-field.md)
 - [K26: a revoked key's task went on writing](v11-k26-revoked-keys-task-went-on.md)
 - [K39: A forced promotion never ended beside damage](v11-k39-a-forced-promotion-never-ended.md)
+- [K48: A zone that was away for 90 s copied all of its data](v11-k48-a-short-absence-cost-a-whole-copy.md)
+- [K49: A copy took its lender's cores and link](v11-k49-a-copy-took-its-lenders-cores.md)
+- [K50: A search was refused that the third replica had time for](v11-k50-the-third-replica-was-not-asked.md)
 - [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)

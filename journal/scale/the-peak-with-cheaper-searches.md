@@ -71,7 +71,7 @@ So the long tail is still of slower machines. The three replicas of partitions t
 
 Peers [keep up to ten minutes of log](../../docs/overload.md), but the zone came back after 90 s and copied its checkpoints anyway. Having no room for two stores, a node deletes its own first.
 So for about two minutes more the cluster had two copies of most data, and lent up to 2.6 GB a second. Meanwhile 0.47% of the searches were refused. In the half minute before that, the nodes read 6 to 10 GB a second from their disks.
-**The cause was not traced.** The disks had 10 GB free on average, so the peers may have dropped their logs for room. The last run's cut was only 20 s long.
+**The cause was not traced.** The disks had 10 GB free on average, so the peers may have dropped their logs for room. The last run's cut was only 20 s long. ([It was traced later](../bugs/v11-k48-a-short-absence-cost-a-whole-copy.md), and that guess was wrong.)
 
 ## What stands in the way
 

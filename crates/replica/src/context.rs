@@ -12,6 +12,8 @@ use epochal_routes::Routes;
 use epochal_routes::messages::Refusal;
 use epochal_store::Commons;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::{future::pending, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -49,6 +51,10 @@ pub(crate) struct Context {
     /// How many peers in a row were given up on, with no quick answer in between. Each has the next waited for longer, since it
     /// may be this node's own link that is slow.
     pub silent_peers: AtomicU32,
+    /// Until then, pins or change logs are close to running short of disk.
+    pub room_wanted_until: Mutex<Duration>,
+    /// The lender of each copy that is under way.
+    pub lenders_at_work: Mutex<BTreeMap<ReplicaSet, Peer>>,
 }
 
 impl Context {

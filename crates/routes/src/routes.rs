@@ -58,6 +58,15 @@ enum Late {
     KeepOnly(usize),
 }
 
+/// What is done about a step that a replica sends back, while no other is at work on it.
+#[derive(Clone, Copy, PartialEq)]
+enum IfBusy {
+    /// It was only declined, and its caller will choose anew.
+    GiveUp,
+    /// It was refused, which costs its search. So every replica that might take it is asked first, whatever doubt it is in.
+    AskTheOthers,
+}
+
 /// When to ask a second replica without giving up on the first.
 #[derive(Clone, Copy)]
 pub enum Hedge {
@@ -155,7 +164,7 @@ impl Routes {
             let (lane, max_reply) = hedge.way_for(max_reply);
             self.rpc.call_on(lane, max_reply, replica, request)
         };
-        let (answer, by) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
+        let (answer, by) = self.ask_unless_busy(set, call, hedge, IfBusy::GiveUp, due).await.ok()?;
         if matches!(hedge, Hedge::Soon) {
             let now = Instant::now();
             self.hedging.lock().note_round_trip(now - by.asked);
@@ -170,6 +179,7 @@ impl Routes {
         set: ReplicaSet,
         mut call: impl FnMut(&Peer, MaxReply) -> Call<R>,
         hedge: Hedge,
+        if_busy: IfBusy,
         due: impl Fn() -> Due,
     ) -> Result<(T, Answerer), Refusal>
     where
@@ -215,8 +225,13 @@ impl Routes {
             if let Some(busy) = busy
                 && !waiting.iter().any(|&node| self.rpc.is_responsive(roster.peer(node)))
             {
-                waiting.iter().for_each(|&silent| self.shun(set, silent));
-                return Err(busy);
+                let is_in = |node: &NodeId| if_busy == IfBusy::AskTheOthers && !self.is_out(&roster, *node);
+                idle.retain(|node| is_in(node) && !self.estimates.lock().is_refusing(*node, Instant::now()));
+                if idle.is_empty() && !waiting.iter().any(is_in) {
+                    waiting.iter().for_each(|&silent| self.shun(set, silent));
+                    return Err(busy);
+                }
+                asks_no_other = false;
             }
             // Only a set that has been retired has no replicas, or one that this node has yet to hear of.
             while idle.is_empty() && waiting.is_empty() {
@@ -319,6 +334,9 @@ impl Routes {
                         Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
                         Ok(Err(refusal @ Refusal::Busy(wait))) => {
                             self.estimates.lock().set_line(node, wait, Instant::now());
+                            if if_busy == IfBusy::AskTheOthers {
+                                self.estimates.lock().note_refusal(node, Instant::now());
+                            }
                             (busy, asks_no_other) = (Some(refusal), true);
                             continue;
                         }
@@ -332,6 +350,9 @@ impl Routes {
                             continue;
                         }
                         Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
+                    }
+                    if busy.is_some() {
+                        continue;
                     }
                     // It may be asked again, after the others. The set may have moved meanwhile.
                     idle.push(node);

@@ -46,8 +46,10 @@ pub mod routing {
     pub const MAX_TELLING_WORK: Duration = Duration::from_millis(6);
     /// A replica is spare while its line is shorter than this.
     pub const SHORT_LINE: Duration = Duration::from_millis(3);
-    /// A step that one replica has refused goes to another whose line is shorter than this.
-    pub const BEARABLE_LINE: Duration = Duration::from_millis(20);
+    /// A step that one replica has refused goes to each of the others, unless that has refused one within this time too.
+    pub const REFUSAL_LASTS: Duration = Duration::from_millis(20);
+    /// A busy replica is often late with a ping, but not so late.
+    pub const OUT_AFTER: Duration = Duration::from_millis(200);
     /// In margins. So a node begins to lose calls when it is late by the one, and has lost all at the other.
     pub const HANDICAP: Range<f32> = 1.0..3.0;
     /// The margin is this part of the usual delay, and at least so long.

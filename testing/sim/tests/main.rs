@@ -28,6 +28,7 @@ mod repartitioning;
 mod scripts;
 mod seeds;
 mod sick_nodes;
+mod spare_replicas;
 mod speculation;
 mod splits;
 mod stalling_gateways;

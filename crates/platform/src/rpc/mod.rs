@@ -452,7 +452,12 @@ impl Rpc {
 
     /// Whether a peer has not been [responsive](Rpc::is_responsive) for a second, and so is more than slow.
     pub fn has_long_been_silent(&self, peer: &Peer) -> bool {
-        self.0.links.read().get(peer).is_some_and(|link| link.silence().as_secs() >= 1)
+        self.silence_of(peer).as_secs() >= 1
+    }
+
+    /// For how long a peer has not been [responsive](Rpc::is_responsive).
+    pub fn silence_of(&self, peer: &Peer) -> std::time::Duration {
+        self.0.links.read().get(peer).map(|link| link.silence()).unwrap_or_default()
     }
 
     /// How long to wait for a peer, in asking all of them something.

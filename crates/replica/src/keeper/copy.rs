@@ -6,18 +6,20 @@
 
 use crate::context::Context;
 use crate::home::Home;
-use crate::keeper::{loans::CHUNK_BYTES, window::Window};
-use crate::messages::{BeginCopy, CopyOffer, OfferedFile, ReadCopy, VerifyStore};
+use crate::keeper::loans::CHUNK_BYTES;
+use crate::keeper::pace::{Gap, PROBE_EVERY, Window};
+use crate::messages::{BeginCopy, CopyOffer, OfferedFile, ReadCopy, ReadLogged, VerifyStore};
 use bytes::Bytes;
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, NodeId, ReplicaSet};
-use epochal_platform::{Dir, is_damage, rpc::Peer};
+use epochal_platform::{Dir, TokenBucket, is_damage, rpc::Peer};
 use epochal_store::check_file;
 use futures::{FutureExt, StreamExt, future::join, stream::FuturesOrdered};
+use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, convert::Infallible, future::pending, io, io::Write, time::Duration};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A lender reads its whole store in order to verify it.
@@ -90,13 +92,16 @@ impl<'a> Copier<'a> {
         on_chunk: impl Fn(Chunk) -> Paced,
     ) -> io::Result<Attempt> {
         let Some((peer, offer)) = self.best_offer().await else { return Ok(Attempt::NothingOffered) };
-        let loan = Loan { context: self.context, set: self.set, home: self.home, peer: &peer, offer: &offer };
+        let Copier { context, set, home, .. } = *self;
+        context.lenders_at_work.lock().insert(set, peer.clone());
+        let loan = Loan { context, set, home, peer: &peer, offer: &offer };
         let mut files_fetched = 0;
         let outcome = tokio::select! {
             biased;
             outcome = loan.copy(on_chunk, &mut files_fetched) => outcome,
             never = loan.renew() => match never {},
         };
+        drop(loan);
         match outcome {
             Ok(()) => return Ok(Attempt::Done),
             Err(CopyError::Disk(error)) => return Err(error),
@@ -118,7 +123,8 @@ impl<'a> Copier<'a> {
         self.context.host.blocking(move || home.set_log_aside()).await.map(|()| Attempt::Done)
     }
 
-    /// Lenders that have failed come last. Of the others, one whose files are here in part is the best.
+    /// Lenders that have failed come last. Of the others, one whose files are here in part is the best, and then the one that
+    /// lends this node least. Replicas have different files, so one copy cannot come from both.
     async fn best_offer(&self) -> Option<(Peer, CopyOffer)> {
         let Context { host, rpc, .. } = self.context;
         let failures = |peer: &Peer| self.failures.get(peer).copied().unwrap_or(0);
@@ -145,7 +151,14 @@ impl<'a> Copier<'a> {
         if offers.len() > 1 && host.blocking(move || store.list().is_ok_and(|names| names.len() > 1)).await {
             offers.retain(|(_, offer, _)| !offer.files.is_empty());
         }
-        let best = offers.into_iter().min_by_key(|(peer, _, held)| (failures(peer), Reverse(*held)));
+        // All nodes of a zone rank the other two alike, and may all need a copy at once.
+        let is_a_move = !self.context.coordinator.roster().replicas(self.set).contains(&self.me);
+        if self.me.0 % 2 == 1 && offers.len() > 1 && !is_a_move {
+            offers.swap(0, 1);
+        }
+        let at_work = self.context.lenders_at_work.lock();
+        let loans = |peer: &Peer| at_work.values().filter(|&lender| lender == peer).count();
+        let best = offers.into_iter().min_by_key(|(peer, _, held)| (failures(peer), Reverse(*held), loans(peer)));
         best.map(|(peer, offer, _)| (peer, offer))
     }
 }
@@ -157,6 +170,12 @@ struct Loan<'a> {
     home: &'a Home,
     peer: &'a Peer,
     offer: &'a CopyOffer,
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.context.lenders_at_work.lock().remove(&self.set);
+    }
 }
 
 impl Loan<'_> {
@@ -187,11 +206,13 @@ impl Loan<'_> {
         let wanted = Vec::from_iter(offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)));
         let (to_write, chunks) = mpsc::channel(UNWRITTEN_CHUNKS);
         let (to_check, unchecked) = mpsc::unbounded_channel();
+        let gap = Mutex::new(Gap::default());
         let written = async {
             tokio::select! {
                 biased;
                 written = self.write(&wanted, chunks, to_check, (total - missing, total), on_chunk) => written,
-                never = self.fetch(&wanted, to_write).then(|()| pending::<Infallible>()) => match never {},
+                never = self.probe(&gap) => match never {},
+                never = self.fetch(&wanted, &gap, to_write).then(|()| pending::<Infallible>()) => match never {},
             }
         };
         let checked = async {
@@ -217,31 +238,60 @@ impl Loan<'_> {
     }
 
     /// Sends on the chunks of some files, given with their places in the offer, in order. It stops if the lender fails.
-    async fn fetch(&self, files: &[(usize, &OfferedFile)], to_write: mpsc::Sender<Bytes>) {
+    async fn fetch(&self, files: &[(usize, &OfferedFile)], gap: &Mutex<Gap>, to_write: mpsc::Sender<Bytes>) {
         let Loan { context: Context { host, rpc, .. }, set, peer, offer, .. } = self;
-        let mut files = files.iter().peekable();
-        let (mut calls, mut window, mut offset) = (FuturesOrdered::new(), Window::default(), 0);
+        let total: usize = files.iter().map(|(_, file)| file.length).sum();
+        let mut chunks = files.iter().flat_map(|&(file, &OfferedFile { length, .. })| {
+            (0..length).step_by(CHUNK_BYTES).map(move |offset| (file, offset, CHUNK_BYTES.min(length - offset)))
+        });
+        let (mut calls, mut window) = (FuturesOrdered::new(), Window::default());
+        let (began, mut pace, mut asked_bytes) = (host.now(), TokenBucket(Instant::now()), 0);
         loop {
-            while calls.len() < window.chunks()
-                && let Some(&&(file, OfferedFile { length, .. })) = files.peek()
-            {
-                let expected = CHUNK_BYTES.min(length - offset);
-                if expected == 0 {
-                    (_, offset) = (files.next(), 0);
-                    continue;
-                }
+            // A timer is late by a millisecond, which would be a gap too.
+            let wait = pace.wait(Duration::from_millis(1));
+            let may_ask = asked_bytes < total && calls.len() < window.chunks();
+            if may_ask && wait.is_zero() {
+                let (file, offset, expected) = chunks.next().expect("some bytes are left");
                 let (asked, max_wait) = (host.now(), TIMEOUT * (1 + calls.len() as u32));
                 let call = timeout(max_wait, rpc.download(peer, &ReadCopy { set: *set, id: offer.id, file, offset }));
                 calls.push_back(call.map(move |reply| (reply, expected, asked)));
-                offset += expected;
+                asked_bytes += expected;
+                let gap = gap.lock().length(asked_bytes as f64 / total as f64, asked - began);
+                pace.charge(gap.mul_f64(expected as f64 / CHUNK_BYTES as f64), TIMEOUT);
+                continue;
             }
-            let Some((Ok(Ok(Ok(chunk))), expected, asked)) = calls.next().await else { return };
+            let (reply, expected, asked) = tokio::select! {
+                biased;
+                Some(ended) = calls.next() => ended,
+                () = sleep(wait), if may_ask => continue,
+                else => return,
+            };
+            let Ok(Ok(Ok(chunk))) = reply else { return };
             if expected == CHUNK_BYTES {
-                window.observe(host.now() - asked);
+                let took = host.now() - asked;
+                window.observe(took);
+                gap.lock().observe_chunk(took);
             }
             if chunk.len() != expected || to_write.send(chunk).await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Keeps telling `gap` how long the lender takes to answer.
+    async fn probe(&self, gap: &Mutex<Gap>) -> Infallible {
+        let Context { host, rpc, .. } = self.context;
+        // This one waits in no line, so it shows up a line that never clears.
+        let asked = host.now();
+        if let Ok(Ok(_)) = timeout(TIMEOUT, rpc.call(self.peer, &ReadLogged(self.set))).await {
+            gap.lock().observe_probe(host.now() - asked);
+        }
+        loop {
+            let asked = host.now();
+            if self.ask_for_nothing().await {
+                gap.lock().observe_probe(host.now() - asked);
+            }
+            sleep(PROBE_EVERY).await;
         }
     }
 
@@ -327,12 +377,17 @@ impl Loan<'_> {
 
     /// Keeps the loan from running out while files are being checked.
     async fn renew(&self) -> Infallible {
-        let offset = self.offer.files.first().map_or(0, |file| file.length);
-        let nothing = ReadCopy { set: self.set, id: self.offer.id, file: 0, offset };
         loop {
             sleep(TIMEOUT).await;
-            let _ = timeout(TIMEOUT, self.context.rpc.call(self.peer, &nothing)).await;
+            self.ask_for_nothing().await;
         }
+    }
+
+    /// Tells whether the lender has answered.
+    async fn ask_for_nothing(&self) -> bool {
+        let offset = self.offer.files.first().map_or(0, |file| file.length);
+        let nothing = ReadCopy { set: self.set, id: self.offer.id, file: 0, offset };
+        matches!(timeout(TIMEOUT, self.context.rpc.call(self.peer, &nothing)).await, Ok(Ok(Ok(_))))
     }
 }
 

@@ -12,10 +12,10 @@ pub mod lagging;
 pub mod large;
 pub mod lineage;
 pub mod loans;
+mod pace;
 pub mod poison;
 pub mod reporting;
 mod space;
-mod window;
 
 use crate::context::Context;
 use crate::home::Verdict;

@@ -2,7 +2,9 @@
 //! change logs cut short.
 //!
 //! The log before the checkpoint is *spare*: it only saves some peer a copy. So it gives way when the disk is getting full.
+//! What is kept for a peer that is *away*, and may never come for it, gives way sooner than what a peer is reading or copying.
 
+use crate::context::Context;
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
@@ -16,13 +18,12 @@ use std::{collections::VecDeque, io, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 const TRIM_EVERY: Duration = Duration::from_secs(1);
-/// For a peer that may lack it, the log reaches this far behind the checkpoint, so that a short absence does not cost
-/// a whole copy.
+/// For a peer that may lack it, the log always reaches this far behind the checkpoint.
 const LOG_KEPT: Duration = Duration::from_secs(20);
-/// Not even a borrower makes it reach further than this.
-const MAX_LOG_AGE: Duration = Duration::from_secs(600);
-/// Unless a replica is being moved. That copy is throttled, and would start again for ever if it outlasted the log.
-const LOG_KEPT_FOR_A_MOVE: Duration = Duration::from_secs(3600);
+/// It reaches this far for one that is away, while the disk has ample room. A whole copy costs the set far more.
+const SECONDS_KEPT_FOR_AN_ABSENCE: usize = 600;
+/// And this far for a borrower, whose copy would start again for ever if it outlasted the log.
+const LOG_KEPT_FOR_A_BORROWER: Duration = Duration::from_secs(3600);
 
 /// Pins may keep so many times the bytes of the checkpoint. One pin, however old, keeps about as many.
 const MAX_PINNED: u64 = 2;
@@ -34,27 +35,39 @@ impl Keeper<'_> {
         let Replica { host, store, log, loans, .. } = self.replica;
         let mut checkpoints = VecDeque::new();
         let mut last = None;
+        let kept_for_an_absence = LOG_KEPT.max(Duration::from_secs(host.limit(SECONDS_KEPT_FOR_AN_ABSENCE) as u64));
+        // Once a peer has lost its place in the log, it needs a copy however much more is kept.
+        let mut has_left_a_peer_behind = false;
         loop {
             let now = host.now();
             let checkpoint = store.checkpoint();
             if last.replace(checkpoint) != Some(checkpoint) {
                 checkpoints.push_back((now, checkpoint));
             }
-            let logged = if checkpoints.is_empty() { None } else { self.logged_by_peers().await };
+            let is_in_question = has_left_a_peer_behind || !checkpoints.is_empty();
+            let logged = if is_in_question { self.logged_by_peers().await } else { None };
+            has_left_a_peer_behind &= logged.is_none_or(|logged| logged.0 < log.range().start.saturating_sub(1));
             let borrowed = loans.oldest_epoch(now);
-            let longest = if self.is_moving() { LOG_KEPT_FOR_A_MOVE } else { MAX_LOG_AGE };
-            let must_give_way = self.is_too_much(log.trimmable_bytes(checkpoint.next().0));
-            if must_give_way && borrowed.is_some_and(|borrowed| borrowed <= checkpoint) {
-                tracing::warn!("{}: the disk has no room to keep the log for a peer that is behind", self.set);
-            }
+            let spare_bytes = log.trimmable_bytes(checkpoint.next().0);
+            let must_give_way = self.is_too_much(spare_bytes);
+            let is_overdue = checkpoints.front().is_some_and(|&(taken, _)| now >= taken + LOG_KEPT);
+            let awaits_peer = is_overdue && !has_left_a_peer_behind && self.has_ample_room_for(spare_bytes).await?;
             let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
                 _ if must_give_way => true,
-                Some(borrowed) if checkpoint >= borrowed => now >= taken + longest,
-                _ => logged >= Some(checkpoint) || now >= taken + LOG_KEPT,
+                Some(borrowed) if checkpoint >= borrowed => now >= taken + LOG_KEPT_FOR_A_BORROWER,
+                _ if logged >= Some(checkpoint) => true,
+                _ => now >= taken + if awaits_peer { kept_for_an_absence } else { LOG_KEPT },
             };
             let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
-            if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
+            if let Some((taken, checkpoint)) = checkpoints.drain(..count).next_back() {
                 assert!(checkpoint <= store.checkpoint(), "the log reaches back to the checkpoint");
+                let is_lacked = logged < Some(checkpoint) && !has_left_a_peer_behind;
+                if (is_lacked && spare_bytes > 0) || borrowed.is_some_and(|borrowed| borrowed <= checkpoint) {
+                    let why = if awaits_peer && !must_give_way { "it is too old" } else { "the disk has no room" };
+                    let (set, seconds) = (self.set, (now - taken).as_secs());
+                    tracing::warn!(spare_bytes, seconds, "{set}: drops log that a peer may still need, since {why}");
+                }
+                has_left_a_peer_behind |= is_lacked;
                 let log = log.clone();
                 self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
             }
@@ -66,18 +79,27 @@ impl Keeper<'_> {
         }
     }
 
-    fn is_too_much(&self, spare_bytes: u64) -> bool {
-        let replicas = || self.context.coordinator.roster().sets_of(self.incarnation.node).len() as u64;
-        self.context.host.disk_claims().for_spare_logs().is_some_and(|for_all| spare_bytes * replicas() > for_all)
+    /// What so many bytes come to, if each of the node's replicas has as many.
+    fn for_all_replicas(&self, bytes: u64) -> u64 {
+        bytes * self.context.coordinator.roster().sets_of(self.incarnation.node).len() as u64
     }
 
-    fn is_moving(&self) -> bool {
-        self.context.coordinator.roster().moves_of(self.set).next().is_some()
+    fn is_too_much(&self, spare_bytes: u64) -> bool {
+        let limit = self.context.host.disk_claims().for_spare_logs();
+        limit.is_some_and(|limit| self.for_all_replicas(spare_bytes) > limit)
+    }
+
+    /// Logs for peers that are away take no more than they leave free, and nothing that pins or change logs are about to need.
+    async fn has_ample_room_for(&self, spare_bytes: u64) -> io::Result<bool> {
+        let Context { host, room_wanted_until, .. } = self.context;
+        let dir = host.dir();
+        let free_bytes = host.blocking(move || dir.free_bytes()).await?;
+        Ok(self.for_all_replicas(spare_bytes) <= free_bytes && host.now() >= *room_wanted_until.lock())
     }
 
     /// The epoch through which no peer needs anybody's log, if they all say, and none is about to be added.
     async fn logged_by_peers(&self) -> Option<Epoch> {
-        if self.is_moving() {
+        if self.context.coordinator.roster().moves_of(self.set).next().is_some() {
             return None;
         }
         let ask = |peer| timeout(TRIM_EVERY, self.context.rpc.call(&peer, &ReadLogged(self.set)));
@@ -105,6 +127,13 @@ impl Keeper<'_> {
                 let proposal = Proposal::new(id, store.applied().1 + PROPOSAL_TTL, intent);
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
             };
+            let is_short_with = |free_bytes| {
+                self.volumes_to_drop(&volumes, free_bytes)[0] > 0
+                    || (space.pinned_bytes > 0 && is_pressed(space, merge_bytes, free_bytes))
+            };
+            if is_short_with(free_bytes / 4 * 3) {
+                *self.context.room_wanted_until.lock() = host.now() + 2 * pause + TRIM_EVERY;
+            }
             let [urgent, spare] = self.volumes_to_drop(&volumes, free_bytes);
             if urgent.max(spare) > 0 {
                 tracing::warn!(

@@ -11,7 +11,7 @@ pub use supervisor::Stopped;
 use crate::context::Context;
 use crate::group;
 use crate::group::relay::Relay;
-use crate::group::scheduler::Scheduler;
+use crate::group::scheduler::{Class, Scheduler};
 use crate::messages::*;
 use crate::node::supervisor::{Slot, Supervisor};
 use crate::node::tenancy::{Supervisors, Tenancy};
@@ -26,6 +26,7 @@ use epochal_routes::messages::*;
 use epochal_search::FilterCache;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use tokio::time::Instant;
 
 /// A replica this far behind the sealed epochs is no longer shown as serving.
 const FAR_BEHIND: u64 = 100;
@@ -64,6 +65,8 @@ impl Replicas {
             claims_on_groups: Default::default(),
             groups_lack_a_node: Default::default(),
             silent_peers: Default::default(),
+            room_wanted_until: Default::default(),
+            lenders_at_work: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
         let filters = FilterCache::new(Quota::Filters.of(host.memory()));
@@ -161,7 +164,14 @@ impl Replicas {
         rpc.serve_with(self, |this, r: VerifyStore| async move {
             this.replica(r.0)?.store.verify().await.map_err(refusal_for)
         });
-        rpc.serve_with(self, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
+        rpc.serve_with(self, |this, r: ReadCopy| async move {
+            let chunk = this.replica(r.set)?.read_copy(r)?;
+            // A borrower asks for nothing in order to learn how long a search would wait here.
+            if chunk.is_empty() {
+                drop(this.scheduler.acquire(Class::Pass, Instant::now()).await);
+            }
+            Ok(chunk)
+        });
     }
 
     fn supervisor(&self, set: ReplicaSet) -> Result<Arc<Supervisor>, Refusal> {

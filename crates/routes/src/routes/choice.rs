@@ -5,7 +5,7 @@
 
 use super::{Replicas, Routes};
 use crate::tuning::hedging::SHUN;
-use crate::tuning::routing::{HANDICAP, SHORT_LINE};
+use crate::tuning::routing::{HANDICAP, OUT_AFTER, SHORT_LINE};
 use epochal_coordinator::Roster;
 use epochal_model::{NodeId, ReplicaSet};
 use smallvec::SmallVec;
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 enum Doubt {
     Shunned,
     Unresponsive { is_shunned: bool },
+    Out,
 }
 
 impl Routes {
@@ -57,7 +58,7 @@ impl Routes {
         let mut keys = SmallVec::<[_; 4]>::from_iter(replicas.iter().map(key));
         keys.sort_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
         replicas.iter_mut().zip(keys).for_each(|(place, (.., node))| *place = node);
-        self.pass_over_silent_zone(roster, replicas);
+        self.pass_over_silent_zone(roster, set, replicas);
     }
 
     /// Each zone falls back on the next, so that their hedges do not all land on one.
@@ -73,8 +74,9 @@ impl Routes {
     /// Of the two other zones' replicas, puts that one last whose zone has a silent member of the coordinator.
     ///
     /// Members are called all the time, and those replicas seldom. So when a zone is cut off, a read that needs a second
-    /// replica would otherwise be the one to find that out, and wait twice.
-    fn pass_over_silent_zone(&self, roster: &Roster, replicas: &mut [NodeId]) {
+    /// replica would otherwise be the one to find that out, and wait twice. But the member may be
+    /// the only one that is silent, so its zone is not passed over for a replica that is busy.
+    fn pass_over_silent_zone(&self, roster: &Roster, set: ReplicaSet, replicas: &mut [NodeId]) {
         let zone = |node: NodeId| &roster.member(node).zone;
         let mut others = replicas.iter_mut().filter(|node| *zone(**node) != self.zone);
         let (Some(first), Some(second)) = (others.next(), others.next()) else { return };
@@ -83,25 +85,27 @@ impl Routes {
         };
         let silent = self.rpc.resolve(&seat);
         let member = roster.members().find(|&(node, _)| roster.peer(node).address() == silent.address());
-        if member.is_some_and(|(node, _)| zone(node) == zone(*first)) && self.rpc.is_responsive(roster.peer(*second)) {
+        if member.is_some_and(|(node, _)| zone(node) == zone(*first)) && self.is_spare(roster, set, *second) {
             std::mem::swap(first, second);
         }
     }
 
     /// Whether a replica could begin on one more call at once.
     pub(super) fn is_spare(&self, roster: &Roster, set: ReplicaSet, node: NodeId) -> bool {
-        self.is_within(SHORT_LINE, roster, set, node)
+        self.doubt(roster, set, node).is_none()
+            && (matches!(set, ReplicaSet::Partition(_))
+                || self.estimates.lock().line(node, Instant::now()) < SHORT_LINE)
     }
 
-    /// Whether a replica is in no doubt, and its line is shorter than this.
-    pub(super) fn is_within(&self, line: Duration, roster: &Roster, set: ReplicaSet, node: NodeId) -> bool {
-        self.doubt(roster, set, node).is_none()
-            && (matches!(set, ReplicaSet::Partition(_)) || self.estimates.lock().line(node, Instant::now()) < line)
+    /// Whether a node has been silent for longer than one that is only busy.
+    pub(super) fn is_out(&self, roster: &Roster, node: NodeId) -> bool {
+        self.rpc.silence_of(roster.peer(node)) >= OUT_AFTER
     }
 
     fn doubt(&self, roster: &Roster, set: ReplicaSet, node: NodeId) -> Option<Doubt> {
         let is_shunned = self.estimates.lock().is_shunned(set, node);
         match self.rpc.is_responsive(roster.peer(node)) {
+            false if self.is_out(roster, node) => Some(Doubt::Out),
             false => Some(Doubt::Unresponsive { is_shunned }),
             true => is_shunned.then_some(Doubt::Shunned),
         }

@@ -4,7 +4,9 @@
 //! are than those of all calls of their kind, so where all are slow, none has any. Its *line* is how long its last few steps have
 //! waited there. Both fade while there is no news, so a node that is avoided is tried again, the less often the worse it turns out.
 
-use crate::tuning::routing::{EXCESS, LINE, MARGINS_IN_A_DELAY, MAX_DELAY, MAX_LINE, MIN_MARGIN, Memory};
+use crate::tuning::routing::{
+    EXCESS, LINE, MARGINS_IN_A_DELAY, MAX_DELAY, MAX_LINE, MIN_MARGIN, Memory, REFUSAL_LASTS,
+};
 use epochal_model::{NodeId, ReplicaSet};
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, time::Duration};
@@ -23,6 +25,8 @@ pub(super) struct Estimates {
 struct Estimate {
     excess: FadingMean,
     line: FadingMean,
+    /// When it last refused a step, and did not merely decline it.
+    refused: Option<Instant>,
     /// Its replicas that are asked last, and until when.
     shunned: SmallVec<[(ReplicaSet, Instant); 1]>,
 }
@@ -64,6 +68,14 @@ impl Estimates {
     /// Is told how long a node says that its line is.
     pub fn set_line(&mut self, node: NodeId, wait: Duration, now: Instant) {
         self.nodes.entry(node).or_default().line = FadingMean(Some((wait.min(MAX_LINE).as_secs_f32(), now)));
+    }
+
+    pub fn note_refusal(&mut self, node: NodeId, now: Instant) {
+        self.nodes.entry(node).or_default().refused = Some(now);
+    }
+
+    pub fn is_refusing(&self, node: NodeId, now: Instant) -> bool {
+        self.nodes.get(&node).and_then(|it| it.refused).is_some_and(|at| now < at + REFUSAL_LASTS)
     }
 
     pub fn line(&self, node: NodeId, now: Instant) -> Duration {

@@ -1,9 +1,9 @@
 //! Finds a replica for a step of a search: the quickest, unless it turns out to be busy while another is spare.
 
-use super::{Hedge, Routes};
+use super::{Hedge, IfBusy, Routes};
 use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::timing::{Phase, Timing};
-use crate::tuning::routing::{BEARABLE_LINE, MAX_TELLING_WORK};
+use crate::tuning::routing::MAX_TELLING_WORK;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{ErrorKind, GroupId, Grouping, ReplicaSet};
 use epochal_platform::rpc::Peer;
@@ -37,7 +37,9 @@ impl Routes {
             // To be declined costs a round trip, which is wasted unless another replica is spare.
             let spare = replicas.iter().filter(|&&node| self.is_spare(&roster, set, node)).take(2).count();
             let may_spill = spare == 2 && tries < replicas.len();
-            request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
+            let (insistence, if_busy) =
+                if may_spill { (Insistence::UnlessBusy, IfBusy::GiveUp) } else { (utmost, IfBusy::AskTheOthers) };
+            request.insistence = insistence;
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if spare > 0 || is_range { hedge } else { Hedge::IfSilent };
             let call = |replica: &Peer, _| {
@@ -49,7 +51,7 @@ impl Routes {
                 // Its reply has no bound, since the step is too much work to do twice.
                 self.rpc.call_or_cancel(replica, &*request)
             };
-            match self.ask_unless_busy(set, call, hedge, || async {}).await {
+            match self.ask_unless_busy(set, call, hedge, if_busy, || async {}).await {
                 Ok((StepReply { answer, mut timing, work }, by)) => {
                     let now = Instant::now();
                     let in_transit = (now - by.asked).saturating_sub(timing.total());
@@ -63,12 +65,10 @@ impl Routes {
                     timing.add(Phase::Retries, by.asked - began);
                     return Some(StepReply { answer, timing: timing.fill(Phase::Network, now - began), work });
                 }
+                Err(Refusal::Busy(_)) if may_spill => {}
                 Err(Refusal::Busy(_)) => {
-                    let may_bear = |&node| self.is_within(BEARABLE_LINE, &roster, set, node);
-                    if !may_spill && (tries > replicas.len() || !replicas.iter().any(may_bear)) {
-                        self.refusals.lock().note(group, origin, Instant::now());
-                        return Some(refused(group, began));
-                    }
+                    self.refusals.lock().note(group, origin, Instant::now());
+                    return Some(refused(group, began));
                 }
                 Err(_) => return None,
             }
