@@ -292,6 +292,13 @@ impl FileWriter {
         self.attempt(|this| this.file.sync())
     }
 
+    /// Ends the writing, so that the file can be read. It still has to be synced.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.flush()?;
+        self.step = Vec::new();
+        Ok(())
+    }
+
     /// A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
     fn attempt(&mut self, work: impl FnOnce(&FileWriter) -> io::Result<()>) -> io::Result<()> {
         let done = naming(&self.path, || match self.failure {

@@ -19,7 +19,7 @@ use tokio::task::AbortHandle;
 use crate::real::{ReadOnlyDisk, RealDisk, RealProcess};
 use crate::system::{Priority, Process};
 use crate::tls::Tls;
-use crate::{Dir, DiskClaims};
+use crate::{Dir, DiskClaims, FileWriter};
 
 /// What the jobs of [`Host::background_reading`] may hold together.
 pub(crate) const MEBIBYTES_FOR_READING: usize = 64;
@@ -206,6 +206,16 @@ impl Host {
             *result = item.take().map(&work);
         });
         slots.into_iter().map(|slot| slot.into_inner().1.expect("each item is taken once")).collect()
+    }
+
+    /// Syncs some files at the same time, which takes a disk little longer than one. It blocks, and takes a thread for each.
+    pub fn sync_together(&self, files: Vec<FileWriter>) -> io::Result<()> {
+        let slots = Vec::from_iter(files.into_iter().map(|file| Mutex::new((file, Ok(())))));
+        self.process.wait_in_parallel(slots.len(), &|place| {
+            let (file, outcome) = &mut *slots[place].lock();
+            *outcome = file.sync();
+        });
+        slots.into_iter().try_for_each(|slot| slot.into_inner().1)
     }
 
     /// How many jobs of [`Host::background`] and [`Host::steadily`] are under way.

@@ -48,6 +48,10 @@ pub(crate) trait Process: Send + Sync {
     fn parallelism(&self) -> usize;
     /// Runs the job once for each number below `count`, in any order and on any threads, and waits for all.
     fn run_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync));
+    /// Likewise for a job that waits for the disk, and so is best run for all numbers at once.
+    fn wait_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.run_in_parallel(count, job);
+    }
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
 }

@@ -4,14 +4,16 @@
 //! So a flush rests, in proportion to the time that it has worked, unless it is falling behind. A merge runs on spare cores
 //! instead, and stops if there are too few.
 
-use epochal_platform::Host;
+use epochal_platform::{FileWriter, Host};
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{cell::Cell, io, time::Duration};
+use std::{io, time::Duration};
 
 /// Shorter rests would cost more in waking than they are worth.
 const MIN_WORK: Duration = Duration::from_millis(1);
 /// A job that was held up, by the disk or by other threads, has had its rest.
 const MAX_REST: Duration = Duration::from_millis(20);
+const MAX_UNSYNCED_FILES: usize = 32;
 
 /// Where a job rests, and learns that it must stop.
 pub struct Breaks<'a> {
@@ -21,6 +23,8 @@ pub struct Breaks<'a> {
     leisure: &'a dyn Fn() -> u32,
     find_room: &'a dyn Fn(u64) -> io::Result<()>,
     resumed: Cell<Duration>,
+    /// The files that are whole and yet to be synced, if the job syncs them together.
+    unsynced: Option<RefCell<Vec<FileWriter>>>,
 }
 
 impl<'a> Breaks<'a> {
@@ -28,12 +32,32 @@ impl<'a> Breaks<'a> {
     pub const STARVED: io::ErrorKind = io::ErrorKind::ResourceBusy;
 
     pub fn new(host: &'a Host, closed: &'a AtomicBool, leisure: &'a dyn Fn() -> u32) -> Breaks<'a> {
-        Breaks { host, closed, leisure, find_room: &|_| Ok(()), resumed: Cell::new(host.now()) }
+        Breaks { host, closed, leisure, find_room: &|_| Ok(()), resumed: Cell::new(host.now()), unsynced: None }
     }
 
     /// Has the job ask before it writes any bytes, and stop if that fails.
     pub fn asking_for_room(self, find_room: &'a dyn Fn(u64) -> io::Result<()>) -> Breaks<'a> {
         Breaks { find_room, ..self }
+    }
+
+    /// Has the job sync its small files many at a time. They are then durable only after [`Breaks::sync_the_rest`].
+    pub fn syncing_together(self) -> Breaks<'a> {
+        Breaks { unsynced: Some(RefCell::default()), ..self }
+    }
+
+    /// Is given a file that is whole.
+    pub(crate) fn sync(&self, mut file: FileWriter) -> io::Result<()> {
+        // A large one takes long to write in any case, and is sent to the disk in turns.
+        let is_small = file.position() <= FileWriter::MAX_BUFFERED_BYTES;
+        let Some(unsynced) = self.unsynced.as_ref().filter(|_| is_small) else { return file.sync() };
+        file.finish()?;
+        unsynced.borrow_mut().push(file);
+        if unsynced.borrow().len() < MAX_UNSYNCED_FILES { Ok(()) } else { self.sync_the_rest() }
+    }
+
+    /// Makes all files durable that the job has written.
+    pub fn sync_the_rest(&self) -> io::Result<()> {
+        self.host.sync_together(self.unsynced.as_ref().map(RefCell::take).unwrap_or_default())
     }
 
     pub(crate) fn find_room(&self, bytes: usize) -> io::Result<()> {

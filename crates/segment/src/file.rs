@@ -247,7 +247,7 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Completes the file and syncs it.
+    /// Completes the file, and has it synced.
     pub fn finish(mut self, footer: &impl Serialize, supplement: &impl Serialize) -> io::Result<()> {
         let position = self.position() as u64;
         self.buffer.extend(postcard::to_stdvec(footer).map_err(io::Error::other)?);
@@ -258,7 +258,7 @@ impl<'a> Output<'a> {
         self.buffer.extend(position.to_le_bytes());
         self.write_buffer()?;
         self.file.write_all(&self.hasher.digest().to_le_bytes())?;
-        self.file.sync()
+        self.breaks.sync(self.file)
     }
 
     /// Adds zeros, so that `more` bytes would bring the position to a multiple of `unit`.

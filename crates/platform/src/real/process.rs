@@ -120,6 +120,20 @@ impl Process for RealProcess {
         }
     }
 
+    /// The pools' threads also apply epochs, and must not wait for the disk.
+    fn wait_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        thread::scope(|scope| {
+            for number in 0..count {
+                let is_last = number + 1 == count;
+                if is_last
+                    || thread::Builder::new().name("sync".into()).spawn_scoped(scope, move || job(number)).is_err()
+                {
+                    job(number);
+                }
+            }
+        });
+    }
+
     fn rest(&self, time: Duration) {
         thread::sleep(time);
     }

@@ -30,7 +30,8 @@ impl Shared {
     pub(super) fn flush(&self, generation: Generation) -> io::Result<Flushed> {
         self.host.fail_point(&"flush", 0)?;
         let leisure = || if self.is_pressed(&self.state.read()) { 0 } else { self.policy().leisure };
-        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
+        // It writes two files for each index, and applying may be waiting for the last.
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure).syncing_together();
         let mut segments = Vec::new();
         let mut young = BTreeMap::<_, Vec<_>>::new();
         let (checkpoint, pins) = {
@@ -76,6 +77,7 @@ impl Shared {
                 segments.push((index, segment, run, memtable.clone(), dropped));
             }
         }
+        breaks.sync_the_rest()?;
         Ok(Flushed { generation, segments, pins, young })
     }
 
