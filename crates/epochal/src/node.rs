@@ -82,7 +82,7 @@ pub fn run(settled: Settled) -> Result<()> {
         signals.next();
     }
     info!("stopping");
-    std::process::exit(0)
+    epochal_platform::exit_promptly()
 }
 
 async fn start(
@@ -138,12 +138,20 @@ fn supported_versions() -> Result<Supported> {
     Ok(Supported { newest, ..Supported::BUILD })
 }
 
-/// A predecessor that was killed a moment ago may still hold the directory's lock.
+/// A predecessor may still hold the directory's lock. It is waited for as long as it is seen to be ending, and a moment more.
 async fn take_over(dir: &Path, tls: Option<Tls>) -> io::Result<Host> {
-    let deadline = Instant::now() + TAKE_OVER_TIMEOUT;
+    let (mut deadline, mut has_said_so) = (Instant::now() + TAKE_OVER_TIMEOUT, false);
     loop {
         match Host::real_with(dir, tls.clone()) {
-            Err(error) if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline => {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                if epochal_platform::hasten_holder_of(dir) {
+                    if !std::mem::replace(&mut has_said_so, true) {
+                        info!("waiting for the last process of this directory to end");
+                    }
+                    deadline = Instant::now() + TAKE_OVER_TIMEOUT;
+                } else if Instant::now() >= deadline {
+                    return Err(error);
+                }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             result => return result,

@@ -41,7 +41,7 @@ pub use dir::{Dir, FileWriter, decode_saved};
 pub use disk_claims::{DiskClaim, DiskClaims, WriteClaim};
 pub use host::{Host, Task};
 pub use long_work::{copying, in_proportion_to, in_turn, off_the_workers};
-pub use real::{allowed_cores, pin_workers_to};
+pub use real::{allowed_cores, exit_promptly, hasten_holder_of, pin_workers_to};
 pub use real::{close_to_others, make_files_private, runtime_within, share_disk_through, uptime};
 pub use shares::{Share, Shares};
 pub use side_by_side::SideBySide;

@@ -5,6 +5,7 @@
 mod bus_errors;
 mod congestion;
 mod disk;
+mod ending;
 mod maps;
 mod names;
 mod parallel;
@@ -18,6 +19,7 @@ mod turns;
 mod writeback;
 
 pub(crate) use disk::{ReadOnlyDisk, RealDisk};
+pub use ending::{exit_promptly, hasten_holder_of};
 pub(crate) use maps::mapped_bytes;
 pub use pinning::{allowed_cores, pin_workers_to};
 pub(crate) use pinning::{leave_core_of_worker, take_core_of_worker};

@@ -64,6 +64,23 @@ fn choose_idle_policy() -> bool {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) == 0 }
 }
 
+/// Gives a thread of any process an ordinary share again, which takes a privilege. Tells whether it has one now.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(super) fn release(thread: u32) -> bool {
+    let thread = thread as libc::pid_t;
+    // SAFETY: as above.
+    unsafe {
+        libc::sched_getscheduler(thread) != libc::SCHED_IDLE
+            || libc::sched_setscheduler(thread, libc::SCHED_OTHER, &std::mem::zeroed()) == 0
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn release(_: u32) -> bool {
+    true
+}
+
 #[cfg(not(target_os = "linux"))]
 fn choose_idle_policy() -> bool {
     false
