@@ -761,3 +761,13 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [W5: A bulk in instalments outlived its index](v11-w5-a-bulk-outlived-its-index.md)
 - [W6: A keyed bulk with a hopeless instalment never ended](v11-w6-a-hopeless-instalment-had-no-end.md)
 - [W7: The same ids in many indexes made one instalment](v11-w7-recurring-ids-made-one-instalment.md)
+- [W8: A page of long documents had one epoch](v11-w8-a-page-of-long-documents-had-one-epoch.md)
+- [W9: A member that was behind held up downloads of mappings](v11-w9-a-member-that-was-behind-held-up-downloads.md)
+- [W10: A costly script in a bulk got a false conflict](v11-w10-a-costly-script-got-a-false-conflict.md)
+- [J2: A switch moved an alias whose filter did not fit](v11-j2-a-switch-moved-an-alias-that-did-not-fit.md)
+- [I10: `import --check` passed an alias that no search could use](v11-i10-import-passed-an-alias-that-did-not-fit.md)
+- [J3: A `_reindex` into an alias with a routing stopped when that moved](v11-j3-a-reindex-followed-its-alias.md)
+- [J4: A resumed task forgot its pause](v11-j4-a-resumed-task-forgot-its-pause.md)
+- [J5: `took` left out a task's first page](v11-j5-took-left-out-the-first-page.md)
+- [I7: `--dialect php` refused a text that ends in a backslash](v11-i7-phps-text-ended-in-a-backslash.md)
+- [Q14: A client that sniffed found no gateway on port 80](v11-q14-sniffing-at-a-default-port.md)

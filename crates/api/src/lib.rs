@@ -43,6 +43,7 @@ pub mod shared {
     pub use crate::manage::templates::{IGNORES_ROUTING_HEADER, SAVED_RULES_HEADER, read as read_template};
     pub use crate::search::scroll::Begun;
     pub use crate::search::{Scroll, SearchBody, count_documents, count_named};
+    pub use crate::sight::check_filters_stay_fit;
     pub use crate::table::{Cell, Table};
     pub use epochal_dsl::pipeline::name_in as pipeline_in;
 }

@@ -37,6 +37,14 @@ pub fn check_filter_fits(alias: &Alias, schema: &Schema, meter: Meter) -> Result
     }
 }
 
+/// Refuses a mapping for the index that is to take another's place, if a filter of its aliases would then cease to fit.
+pub fn check_filters_stay_fit(aliases: &[Alias], old: &Schema, new: &Schema, meter: Meter) -> Result<()> {
+    aliases.iter().try_for_each(|alias| match check_filter_fits(alias, new, meter) {
+        Err(failure) if failure.is_of_whole_request() || check_filter_fits(alias, old, meter).is_ok() => Err(failure),
+        _ => Ok(()),
+    })
+}
+
 /// A query for what any of some filters matches.
 pub(crate) fn compile(reader: &Reader, index: &Index, filters: &[&str]) -> Result<Query> {
     // An admin has written these.

@@ -199,7 +199,7 @@ impl<J: Job> Run<J> {
     }
 
     fn progress(&self, cursor: &J::Cursor) -> String {
-        self.step.with_pace(self.job.progress(cursor)).to_string()
+        self.step.for_record(self.job.progress(cursor))
     }
 
     /// Has a bookmark kept, and gives the stage that holds, which may be another run's.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use epochal_api::request::{Deadline, Request};
 use epochal_api::warnings::Warnings;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::params::Params;
 use epochal_gateway::applier::{Applier, Source};
@@ -11,6 +12,7 @@ use epochal_model::{Account, Application, Epoch, Error, ErrorKind, IdempotencyKe
 use epochal_platform::Backoff;
 use hyper::{HeaderMap, Method, Uri};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
 use std::time::Duration;
@@ -121,6 +123,19 @@ pub struct Step {
     backoff: Backoff,
     /// When this run began, and for how long others had run the job before.
     began: (Instant, Duration),
+    /// For how long the job had run when it came on record.
+    head_start: Duration,
+}
+
+/// The member of a job's progress that has its [`Times`]. Clients are not shown it.
+pub(crate) const TIMES: &str = "times";
+
+/// What the next run needs to keep a job's `took` and its rate.
+#[derive(Default, Serialize, Deserialize)]
+struct Times {
+    head_start_ms: u64,
+    /// When the last step began, by [`Step::took_ms`], and how many documents it handled.
+    last: (u64, u64),
 }
 
 impl Step {
@@ -145,6 +160,7 @@ impl Step {
             throttled: Duration::ZERO,
             backoff: BACKOFF,
             began: (Instant::now(), age),
+            head_start: Duration::ZERO,
         }
     }
 
@@ -152,7 +168,26 @@ impl Step {
     pub(crate) fn inherit(&mut self, job: &JobInfo) {
         let progress: Json = serde_json::from_str(&job.progress).unwrap_or_default();
         self.throttled = Duration::from_millis(progress["throttled_millis"].as_u64().unwrap_or(0));
-        self.began = (Instant::now(), job.age);
+        let Times { head_start_ms, last: (began_ms, documents) } =
+            Times::deserialize(&progress[TIMES]).unwrap_or_default();
+        self.head_start = Duration::from_millis(head_start_ms);
+        let (now, took) = (Instant::now(), Duration::from_millis(self.took_ms()).max(job.age + self.head_start));
+        self.began = (now, took);
+        if documents > 0 {
+            let ago = took.saturating_sub(Duration::from_millis(began_ms));
+            self.last = (now.checked_sub(ago).unwrap_or(now), documents);
+        }
+    }
+
+    /// A job's progress as its record keeps it, for clients and for the run that [inherits](Self::inherit) it.
+    pub(crate) fn for_record(&self, progress: Json) -> String {
+        let mut progress = self.with_pace(progress);
+        if self.gateway().known_cluster_version() >= ClusterVersion::V11 {
+            let head_start_ms = if self.is_on_record() { self.head_start.as_millis() as u64 } else { self.took_ms() };
+            let began_ms = self.took_ms().saturating_sub(self.last.0.elapsed().as_millis() as u64);
+            progress[TIMES] = json!(Times { head_start_ms, last: (began_ms, self.last.1) });
+        }
+        progress.to_string()
     }
 
     /// The gateway that runs it.

@@ -29,6 +29,7 @@ pub fn name_of(id: JobId) -> String {
 /// Its [progress](crate::Job::progress), in which a [delay](crate::Delays) stands for the `error`.
 pub fn status_of(job: &JobInfo) -> Json {
     let mut status: Map<String, Json> = serde_json::from_str(&job.progress).unwrap_or_default();
+    status.remove(crate::step::TIMES);
     status.extend(job.delay.0.clone().map(|delay| ("error".into(), delay.into())));
     status.into()
 }

@@ -5,7 +5,6 @@ use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_model::{ErrorKind, Member, Pattern};
-use hyper::header::HOST;
 use serde_json::{Map, Value as Json, json};
 
 /// What OpenSearch can be asked to tell of a node. All that is known here is always told.
@@ -48,9 +47,12 @@ pub async fn describe(mut request: Request<'_>, parts: &[&str], own_name: &str) 
             .because("this gateway cannot tell which nodes there are, as it hears no majority of the coordinator")
             .into());
     }
-    let reached_by = request.headers.get(HOST).and_then(|it| it.to_str().ok());
+    let header = |name: &str| request.headers.get(name).and_then(|it| it.to_str().ok());
+    let own_address = addresses.get(own_name).map(String::as_str);
+    let reached_by = header("host").map(|host| with_port(host, own_address, header("x-forwarded-proto")));
+    let reached_by = reached_by.as_deref();
     // Behind a proxy, it can reach none but the proxy's.
-    let is_direct = reached_by.zip(addresses.get(own_name)).is_some_and(|(used, own)| is_same_address(used, own));
+    let is_direct = reached_by.zip(own_address).is_some_and(|(used, own)| is_same_address(used, own));
 
     // Its answer would have no address at all.
     let is_itself_listed = all.iter().any(|(member, answers)| member.name == own_name && *answers);
@@ -88,6 +90,17 @@ pub fn patterns(names: &str, own_name: &str) -> Result<Vec<Pattern>> {
     Ok(names.split(',').map(pattern).collect())
 }
 
+/// Clients leave a default port out of `Host`, but need one in an address. Only a proxy knows which scheme it was reached by.
+fn with_port(host: &str, own_address: Option<&str>, scheme_of_proxy: Option<&str>) -> String {
+    let has_port = host.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    let fits = |(scheme, port): (&str, u16)| {
+        let address = format!("{host}:{port}");
+        let is_own = || own_address.is_some_and(|own| is_same_address(&address, own));
+        scheme_of_proxy.map_or_else(is_own, |it| it == scheme).then_some(address)
+    };
+    [("http", 80), ("https", 443)].into_iter().filter(|_| !has_port).find_map(fits).unwrap_or_else(|| host.into())
+}
+
 fn is_same_address(one: &str, other: &str) -> bool {
     let [one, other] = [one, other].map(|it| it.to_ascii_lowercase().replace("localhost:", "127.0.0.1:"));
     one == other
@@ -121,4 +134,13 @@ fn a_gateway_does_not_pass_for_a_dedicated_cluster_manager() {
         describe_member(&Member { name: "a1".into(), zone: "a".into(), roles, address: "a1:1".into() })["roles"].take()
     };
     assert_eq!([shown(true), shown(false)], [json!(["cluster_manager", "ingest"]), json!(["cluster_manager"])]);
+}
+
+#[test]
+fn a_default_port_is_added_where_it_is_known() {
+    assert_eq!(with_port("10.0.0.1", Some("10.0.0.1:80"), None), "10.0.0.1:80");
+    assert_eq!(with_port("[::1]", Some("[::1]:443"), None), "[::1]:443");
+    assert_eq!(with_port("10.0.0.1:9200", Some("10.0.0.1:9200"), Some("https")), "10.0.0.1:9200");
+    assert_eq!(with_port("search.example", Some("10.0.0.1:80"), Some("https")), "search.example:443");
+    assert_eq!(with_port("search.example", Some("10.0.0.1:80"), None), "search.example");
 }

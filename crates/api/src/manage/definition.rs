@@ -193,9 +193,12 @@ pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
         let mut body = Object::new("create index", body)?;
         let draft = Draft::take(&mut body)?;
         draft.check_as_new()?;
-        let Definition { aliases, .. } =
+        let Definition { aliases, schema, .. } =
             draft.finish(COPIES, AnalysisRules::at(epochal_compat::ClusterVersion::NEWEST), &warnings)?;
-        aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
+        for alias in &aliases {
+            check_alias_name(&alias.name)?;
+            crate::sight::check_filter_fits(alias, &schema, epochal_dsl::meter::Meter::unlimited())?;
+        }
         body.finish()
     };
     read().map(|()| warnings.into_texts()).map_err(|failure| failure.reason)

@@ -66,7 +66,8 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
             draft.fill_from(template, kind)?;
         }
         let definition = draft.finish(gateway.copies(), rules, request.warnings)?;
-        let mut aliases = definition.aliases.iter().filter(|_| !request.is_restoring());
+        let of_fill = fill.iter().flat_map(|fill| &fill.aliases);
+        let mut aliases = definition.aliases.iter().chain(of_fill).filter(|_| !request.is_restoring());
         aliases.try_for_each(|alias| crate::sight::check_filter_fits(alias, &definition.schema, request.meter()))?;
         Ok(definition)
     };
@@ -89,16 +90,18 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
 }
 
 /// Makes an index with another's definition, but for some settings and fields, and by the newest rules of analysis.
+/// It must suit the aliases that it is to take over.
 pub async fn create_like(
     request: &Request<'_>,
     name: &str,
     differences: Option<Json>,
-    original: Arc<Index>,
+    (original, aliases): (Arc<Index>, Vec<Alias>),
 ) -> Result<()> {
     let Request { gateway, deadline, .. } = *request;
     let rules = request.analysis_rules().await?;
     let Definition { sharding, schema, common_filters, .. } =
-        define_like(request, differences, original, rules).await?;
+        define_like(request, differences, original.clone(), rules).await?;
+    crate::sight::check_filters_stay_fit(&aliases, &original.schema, &schema, request.meter())?;
     let fields = schema.fields.clone();
     let created = gateway.create_aliased_index(name, sharding, schema, Vec::new(), request.terms()?, deadline.left());
     created.await.map_err(|error| Failure::from(error).about(name))?;

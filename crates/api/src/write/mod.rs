@@ -15,15 +15,13 @@ use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit, separated};
 use epochal_dsl::source_filter;
-use epochal_gateway::{Bulk, BulkOutcome};
+use epochal_gateway::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH};
 use epochal_model::{Action, Change, Error, ErrorKind, Write, WriteOutcome, Written};
 use epochal_platform::{Deadline, in_proportion_to};
 use item::{Item, RESULT_BYTES, Shared};
 use shown::Filters;
 use std::time::Duration;
 
-/// A larger body is applied in instalments.
-const MAX_BYTES_OF_AN_ATOMIC_BULK: usize = 10 << 20;
 /// Instalments give way to edits, so each of their bytes lengthens the default timeout so many times as much.
 const SLOWNESS_OF_INSTALMENTS: usize = 4;
 /// Instalments have by default at least as long as a write of so many bytes, since a small bulk comes to them by its cost. That is 25 s,
@@ -115,7 +113,7 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let is_atomic = request.params.flag("atomic")? == Some(true);
     request.params.finish()?;
     request.required_body()?;
-    let is_large = request.body.len() > MAX_BYTES_OF_AN_ATOMIC_BULK;
+    let is_large = request.body.len() > MAX_BYTES_OF_ONE_EPOCH;
     if is_large && is_atomic {
         return Err(Failure::too_large(
             "only a bulk of up to 10 MB can be [atomic]; fill a new index and move an alias",

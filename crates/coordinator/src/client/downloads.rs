@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// For so long a member may send nothing. It may be busy with other nodes' downloads, or behind with the log.
+/// For so long a member may send nothing. It may be busy with other nodes' downloads.
 const PATIENCE: Duration = Duration::from_millis(700);
 
 impl Client {

@@ -15,6 +15,9 @@ use std::sync::Arc;
 /// Of the mappings that come with the epoch in which they change. Every node lacks those, and is spared a call.
 const MAX_WEIGHT_OF_NEWS: usize = 16 << 10;
 
+/// A node downloads only what some member has, and a sound one is seldom further behind than this.
+const TIME_TO_CATCH_UP: std::time::Duration = std::time::Duration::from_millis(30);
+
 /// One member's notes. They may say that a mapping has been the same for less long than it has.
 #[derive(Default)]
 pub(super) struct Carried {
@@ -58,6 +61,11 @@ impl Carried {
     }
 }
 
+/// Declines a download that would have to wait for this member's log, so that the next member is asked.
+pub(super) async fn unless_behind<T>(read: impl Future<Output = Option<T>>) -> Option<T> {
+    tokio::time::timeout(TIME_TO_CATCH_UP, read).await.ok()?
+}
+
 impl Coordinator {
     pub(super) async fn follow_abridged(
         self: Arc<Self>,
@@ -72,7 +80,7 @@ impl Coordinator {
         let wanted =
             |sealed: &Arc<Sealed>| sealed.indexes.iter().filter(|it| indexes.contains(&it.id)).cloned().collect();
         let found: Option<Vec<Arc<Index>>> =
-            self.read_at(epoch, |state| state.history(epoch)?.next().map(wanted)).await?;
+            unless_behind(self.read_at(epoch, |state| state.history(epoch)?.next().map(wanted))).await?;
         Packed::of(&found)
     }
 }

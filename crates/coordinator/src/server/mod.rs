@@ -128,7 +128,9 @@ impl Coordinator {
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
         rpc.serve_with(&this, Self::read_watermark);
-        rpc.serve_with(&this, async |this, DownloadCatalog(asked)| Packed::of(&this.read_watermark(asked).await?));
+        rpc.serve_with(&this, async |this, DownloadCatalog(asked)| {
+            Packed::of(&carried::unless_behind(this.read_watermark(asked)).await?)
+        });
         rpc.serve_with(&this, Self::read_laid_out);
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_before_joining::<ReadOverview>();

@@ -51,8 +51,10 @@ impl Survey {
         let mut survey = Survey::default();
         survey.take_settings(&members(&definition["settings"]));
         survey.take_mappings(members(&definition["mappings"]));
+        check_definition(survey.definition())?;
         for (name, options) in members(&definition["aliases"]) {
-            if survey.accepts(&format!("alias {name}"), &json!({"aliases": {&name: options}})) {
+            let alone = json!({"settings": survey.settings, "mappings": survey.mappings, "aliases": {&name: options}});
+            if survey.accepts(&format!("alias {name}"), &alone) {
                 survey.aliases.insert(name, options);
             }
         }

@@ -28,7 +28,7 @@ mod timing;
 mod trial;
 
 pub(crate) use gathering::start_forming_batches;
-pub use instalments::{Bulk, BulkOutcome};
+pub use instalments::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH, next_instalment};
 pub(crate) use targets::Stretch;
 
 use crate::admin::outcome_unknown;
@@ -121,6 +121,15 @@ impl Drop for Admitted {
     }
 }
 
+/// What an alias with a routing does to the writes that name it.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct RoutedAlias {
+    /// The name of its index.
+    pub index: String,
+    /// What it gives them.
+    pub routing: String,
+}
+
 impl Gateway {
     /// Like [`Gateway::write_for`], on an account of its own.
     pub async fn write(
@@ -133,14 +142,14 @@ impl Gateway {
     }
 
     /// The name and the number of the index that now takes the writes to a name. It is created if a write would do that,
-    /// and one with this key has not been applied.
+    /// and one with this key has not been applied. An alias with a routing keeps its own name.
     pub async fn destination(
         &self,
         name: &str,
         expect: Expect,
         key: Option<IdempotencyKey>,
         timeout: Duration,
-    ) -> Result<(String, IndexId), Error> {
+    ) -> Result<((String, IndexId), Option<RoutedAlias>), Error> {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
@@ -155,8 +164,12 @@ impl Gateway {
             return Err(refusal);
         }
         let (target, aliased) = targets.by_name.remove(name).expect("a write that is not refused has a target");
-        // Writes get the routing of an alias only by naming it.
-        Ok((aliased.filter(|_| target.routing.0.is_none()).unwrap_or(target.name), target.index))
+        Ok(match (aliased, target.routing.0) {
+            (Some(index), Some(routing)) => {
+                ((target.name, target.index), Some(RoutedAlias { index, routing: routing.to_string() }))
+            }
+            (aliased, _) => ((aliased.unwrap_or(target.name), target.index), None),
+        })
     }
 
     /// Applies writes in one epoch, and returns once they are durable and visible. All the memory that this takes is

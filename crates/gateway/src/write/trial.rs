@@ -65,6 +65,8 @@ enum Foreseen {
     Unchanged,
     /// Its partition may be granted more.
     TooCostly,
+    /// The same for a script, where it is its request's memory that has run out.
+    Untried,
 }
 
 impl<'a, 'b> Trial<'a, 'b> {
@@ -81,9 +83,11 @@ impl<'a, 'b> Trial<'a, 'b> {
         }
         let is_script = matches!(self.write.action, Action::Script(_));
         let foreseen = self.foresee(earlier.or(found))?;
-        self.is_open = matches!(foreseen, Foreseen::TooCostly);
-        // A script that its request lacks the memory to run would fail alike for ever. Its second try is run in any case.
-        if let Some(purse) = self.purse.as_mut().filter(|_| self.is_open && self.was_unforeseen) {
+        self.is_open = matches!(foreseen, Foreseen::TooCostly | Foreseen::Untried);
+        // A script that its request lacks the memory to run would fail alike for ever, if it adds a field. Its second try is run in any case.
+        let must_wait =
+            self.is_open && self.was_unforeseen || matches!(foreseen, Foreseen::Untried) && self.reads_source;
+        if let Some(purse) = self.purse.as_mut().filter(|_| must_wait) {
             targets.refusals.insert(self.position, purse.refuse());
             return Ok(None);
         }
@@ -241,7 +245,7 @@ impl<'a, 'b> Trial<'a, 'b> {
         let merged = match self.foresee(Some(found))? {
             Foreseen::Changed(new) => new.source,
             Foreseen::Unchanged => None,
-            Foreseen::TooCostly => found.source.clone(),
+            Foreseen::TooCostly | Foreseen::Untried => found.source.clone(),
         };
         if let Some(merged) = merged
             && let Err(error) = self.map(&merged)?
@@ -280,14 +284,14 @@ impl<'a, 'b> Trial<'a, 'b> {
             (!meter.is_over()).then(|| new.map_or(Foreseen::Unchanged, Foreseen::Changed))
         };
         leave(self.scratch, self.deadline, bytes)?;
+        let has_memory_for = |limit: u64| {
+            self.grant.is_some() || leave(self.scratch, self.deadline, limit.min(MAX_RUN_COST) as usize).is_ok()
+        };
         let foreseen = match self.write.action {
-            // One that the request has no memory for is not tried.
-            Action::Script(_) => SCRIPT_COSTS
-                .into_iter()
-                .take_while(|&limit| {
-                    self.grant.is_some() || leave(self.scratch, self.deadline, limit.min(MAX_RUN_COST) as usize).is_ok()
-                })
-                .find_map(|limit| attempt(limit, work_to_run(limit))),
+            Action::Script(_) => SCRIPT_COSTS.into_iter().find_map(|limit| match has_memory_for(limit) {
+                true => attempt(limit, work_to_run(limit)),
+                false => Some(Foreseen::Untried),
+            }),
             _ => attempt(MAX_DOCUMENT_COST, bytes),
         };
         Ok(foreseen.unwrap_or(Foreseen::TooCostly))

@@ -9,9 +9,10 @@ use crate::{Job, Stage, Step};
 use epochal_api::reply::Reply;
 use epochal_api::request::Request;
 use epochal_api::shared::Scroll;
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
-use epochal_gateway::{Gateway, JobEffect, Pin};
+use epochal_gateway::{Gateway, JobEffect, MAX_BYTES_OF_ONE_EPOCH, Pin, RoutedAlias, next_instalment};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Account, Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Quota, Write, WriteOutcome,
@@ -46,6 +47,9 @@ pub struct Progress {
     /// Of a copy. It stays the same, whatever its name comes to mean. A copy with a script
     /// makes a missing one only once it has something to write there.
     destination: Option<(String, IndexId)>,
+    /// Set if that name is an alias with a routing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    routed: Option<RoutedAlias>,
     /// It falls below what was asked for while the documents are too large for that.
     page_size: usize,
     counts: Counts,
@@ -53,6 +57,22 @@ pub struct Progress {
     look_ahead: LookAhead,
     #[serde(default)]
     fractions: Seen,
+}
+
+impl Progress {
+    /// A write as it is sent. It passes the destination's alias by, which may have moved since.
+    fn aim(&self, write: &Write) -> Write {
+        let mut aimed = write.clone();
+        let given = write.extras.as_ref().and_then(|extras| extras.routing.as_ref());
+        // The alias refuses one that has another routing.
+        if let (Some(RoutedAlias { index, routing }), Expect::Same(_)) = (&self.routed, write.expect)
+            && given.is_none_or(|given| given == routing)
+        {
+            aimed.index.clone_from(index);
+            aimed.extras.get_or_insert_default().routing = Some(routing.clone());
+        }
+        aimed
+    }
 }
 
 /// A request looks through the rest of its matches for [fractions](crate::fractions) once, when it first needs to.
@@ -197,14 +217,14 @@ impl Run<'_> {
         };
         let sources = Vec::from_iter(indexes.iter().map(|index| index.id));
         let may_wait = self.job.script.is_some();
-        let destination = match (&self.job.task, &self.job.lost) {
+        let (destination, routed) = match (&self.job.task, &self.job.lost) {
             (_, Some(lost)) if lost.sources != sources => return Err(indexes_changed()),
-            (_, Some(lost)) => lost.destination.clone(),
+            (_, Some(lost)) => (lost.destination.clone(), lost.routed.clone()),
             (Task::Copy(destination), None) => {
                 let found = self.find(destination, &sources, has_work && !may_wait);
                 holding(self.step.gateway(), scroll.pin(), found).await?
             }
-            (Task::Delete | Task::Update, None) => None,
+            (Task::Delete | Task::Update, None) => (None, None),
         };
         // Reading that page again could only fail, if the pin has ended since.
         if !has_work {
@@ -219,6 +239,7 @@ impl Run<'_> {
             stored_script,
             made_at_ms,
             destination,
+            routed,
             page_size,
             counts,
             look_ahead,
@@ -256,7 +277,7 @@ impl Run<'_> {
     async fn make_destination_for(&self, page: &Page, progress: &mut Progress) -> Result<bool> {
         let is_needed = page.writes.iter().any(|(write, _)| write.expect == Expect::Same(NOT_MADE));
         let Some(destination) = self.job.missing_destination(progress).filter(|_| is_needed) else { return Ok(false) };
-        progress.destination = self.find(destination, &progress.sources, true).await?;
+        (progress.destination, progress.routed) = self.find(destination, &progress.sources, true).await?;
         Ok(true)
     }
 
@@ -266,24 +287,24 @@ impl Run<'_> {
         destination: &Destination,
         sources: &[IndexId],
         is_needed: bool,
-    ) -> Result<Option<(String, IndexId)>> {
+    ) -> Result<(Option<(String, IndexId)>, Option<RoutedAlias>)> {
         let request = &self.step.request();
         let key = self.step.key.map(|key| self.step.bookmark.bind(key, key));
         let look_up = |expect| request.gateway.destination(&destination.index, expect, key, request.deadline.left());
         let found = match look_up(if destination.needs_alias { Expect::Alias } else { Expect::Index }).await {
             Err(error) if error.kind == ErrorKind::IndexNotFound && !destination.needs_alias => {
                 if !is_needed {
-                    return Ok(None);
+                    return Ok((None, None));
                 }
                 look_up(Expect::Nothing).await
             }
             found => found,
         };
-        let (name, id) = found.map_err(|error| Failure::from(error).about(&destination.index))?;
+        let ((name, id), routed) = found.map_err(|error| Failure::from(error).about(&destination.index))?;
         if sources.contains(&id) {
             return Err(Failure::invalid(&format!("reindex cannot write into an index its reading from [{name}]")));
         }
-        Ok(Some((name, id)))
+        Ok((Some((name, id)), routed))
     }
 
     async fn advance(&mut self, progress: &mut Progress) -> Result<Option<Stage<Progress>>> {
@@ -384,6 +405,8 @@ impl Run<'_> {
         if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
             return Err(ErrorKind::OverBudget.because("a batch may be no larger than a bulk").into());
         }
+        let has_instalments =
+            size > MAX_BYTES_OF_ONE_EPOCH && advanced.cluster_version(request).await? >= ClusterVersion::V11;
         if !matches!(job.task, Task::Delete) {
             let writes = Vec::from_iter(left.iter().map(|(write, _)| write));
             let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &source.schema);
@@ -410,8 +433,10 @@ impl Run<'_> {
         let mut at_once = left.len();
         while !left.is_empty() && progress.counts.written() < job.max_docs && progress.counts.failures.is_empty() {
             let room = usize::try_from(job.max_docs - progress.counts.written()).unwrap_or(usize::MAX);
-            let batch = Vec::from_iter(left.iter().take(at_once.min(room)).map(|(write, _)| write.clone()));
-            let (count, key) = (batch.len(), self.key_of(&batch, progress));
+            let next = || left.iter().take(at_once.min(room)).map(|(write, _)| write);
+            let count = if has_instalments { next_instalment(next()) } else { next().len() };
+            let batch = Vec::from_iter(next().take(count).map(|write| progress.aim(write)));
+            let key = self.key_of(&batch, has_instalments.then_some(matches), progress);
             let (timeout, mut was_decided) = (self.step.time_left(), false);
             let written = self.step.gateway().write_noting(&account, batch, key, timeout, &mut was_decided).await;
             // A copy does not start over after any try at a batch, even one that has changed nothing.
@@ -456,12 +481,13 @@ impl Run<'_> {
         Ok(!progress.scroll.is_finished())
     }
 
-    /// A copy that has had to cut its batches otherwise is refused at the first that differs.
-    fn key_of(&self, batch: &[Write], progress: &Progress) -> Option<IdempotencyKey> {
+    /// A copy that has had to cut its batches otherwise is refused at the first that differs. Pages of different
+    /// lengths can begin with the same instalment, so the key of one has that length too.
+    fn key_of(&self, batch: &[Write], page_length: Option<usize>, progress: &Progress) -> Option<IdempotencyKey> {
         let name =
             |key: u128| json!([key.to_string(), progress.scroll.pin().token, progress.counts.batches]).to_string();
-        let ids = Vec::from_iter(batch.iter().flat_map(|write| &write.id).map(String::as_bytes));
-        self.step.key_of_batch(name, &ids)
+        let (ids, page_length) = (batch.iter().flat_map(|write| &write.id), page_length.map(|it| it.to_string()));
+        self.step.key_of_batch(name, &Vec::from_iter(ids.chain(&page_length).map(String::as_bytes)))
     }
 
     fn count(&self, index: &str, WriteOutcome { id, epoch, result, aliased, .. }: WriteOutcome, counts: &mut Counts) {

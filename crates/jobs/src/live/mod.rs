@@ -15,12 +15,12 @@ use brake::{Brake, LONGEST_STEP};
 use copy::{Copied, Indexes, Scan};
 use definition::Reading;
 use epochal_api::reply::Reply;
-use epochal_api::request::Request;
-use epochal_api::shared::{count_documents, create_like, is_still_like};
+use epochal_api::request::{Request, meter_of};
+use epochal_api::shared::{check_filters_stay_fit, count_documents, create_like, is_still_like};
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json::{self, Object};
 use epochal_gateway::{Followed, JobEffect, Reader, Switch, WAIT_OF_A_MIRROR};
-use epochal_model::{ChangePosition, Epoch, ErrorKind, Index, IndexId, check_index_name};
+use epochal_model::{Alias, ChangePosition, Epoch, ErrorKind, Index, IndexId, check_index_name};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::sync::Arc;
@@ -137,7 +137,8 @@ impl Job for LiveReindex {
         let (request, this, first_seen) = (step.request(), &*self, step.first_seen());
         let define = |reader: Reader| {
             let source = epochal_api::names::whole_index(&reader, &this.source)?;
-            let like = this.lacks_destination(&reader, &source, first_seen)?.then(|| source.clone());
+            let like = this.lacks_destination(&reader, &source, first_seen)?;
+            let like = like.then(|| (source.clone(), aliases_of(&reader, &source)));
             // An earlier copy of this request may have made the destination, by the definition of its own time.
             let epoch = first_seen.filter(|_| like.is_none()).unwrap_or(reader.epoch());
             let is_its_own = |it: &Arc<Index>| first_seen.is_some_and(|seen| reader.is_newer(it.id, seen));
@@ -289,6 +290,13 @@ impl Job for LiveReindex {
                 Phase::Holding
             }
             Phase::Holding if has_caught_up && !step.is_cancelled() => {
+                // An alias may have been added since the job began, and the copy may have gained fields.
+                let indexes = &progress.indexes;
+                let look = |reader: Reader| async move {
+                    let (source, destination) = (find(&reader, &indexes.source)?, find(&reader, &indexes.destination)?);
+                    own_fault(check_aliases(&reader, &source, &destination))
+                };
+                step.request().read(step.fresh(), look).await?.value?;
                 let (copied_through, deletes_source) = (progress.position.epoch, self.deletes_source);
                 step.ask_for(JobEffect::Switch(Switch { source, destination, copied_through, deletes_source }));
                 Phase::Switching
@@ -355,6 +363,14 @@ fn find(reader: &Reader, (name, id): &(String, IndexId)) -> std::result::Result<
     reader.index(name).ok().filter(|index| index.id == *id).ok_or_else(deleted)
 }
 
+fn aliases_of(reader: &Reader, index: &Index) -> Vec<Alias> {
+    reader.aliases().filter(|&(_, id)| id == index.id).map(|(alias, _)| alias.clone()).collect()
+}
+
+fn check_aliases(reader: &Reader, source: &Index, destination: &Index) -> Result<()> {
+    check_filters_stay_fit(&aliases_of(reader, source), &source.schema, &destination.schema, meter_of(reader))
+}
+
 async fn check_empty(reader: &Reader, destination: Arc<Index>) -> Result<()> {
     if count_documents(reader, destination.clone()).await? > 0 {
         return Err(Failure::illegal(format!("[{}] must be empty to take an index's place", destination.name)));
@@ -391,6 +407,7 @@ impl LiveReindex {
             return Err(Failure::invalid("[dest] must name another index than [source], and not by an alias"));
         }
         check_empty(reader, destination.clone()).await?;
+        check_aliases(reader, &source, &destination)?;
         let indexes = Indexes {
             source: (source.name.clone(), source.id),
             destination: (destination.name.clone(), destination.id),

@@ -42,6 +42,12 @@ pub(super) fn cut<'a>(items: impl ExactSizeIterator<Item = (usize, Option<&'a st
     without_small_end(instalments)
 }
 
+/// How many of a job's writes make its next instalment. No two of them may be under way at once, so ids do not matter.
+pub fn next_instalment<'a>(writes: impl Iterator<Item = &'a Write>) -> usize {
+    let sized = writes.take(2 * ITEMS).enumerate().map(|(position, it)| (position, None, it.action.bytes() as u32));
+    cut(Vec::from_iter(sized).into_iter()).first().map_or(0, |first| first.positions.len())
+}
+
 /// For a bulk that began at that cluster version. A write's size counts the source of a stored script.
 pub(super) fn cut_at_version_10(writes: &[Write]) -> Vec<Instalment> {
     let mut instalments = vec![Instalment::default()];

@@ -37,6 +37,11 @@ use sending::Turn;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
+pub use cut::next_instalment;
+
+/// A bulk or a job's page that is larger is applied in instalments.
+pub const MAX_BYTES_OF_ONE_EPOCH: usize = 10 << 20;
+
 /// A `_bulk` request.
 pub struct Bulk {
     /// Its items.

@@ -37,6 +37,8 @@ pub struct Syntax {
     /// What stands for no value, besides the dialect's own marks.
     pub null: Option<String>,
     pub row_end: RowEnd,
+    /// PHP writes `\"` both for those two characters, and for a backslash at the end of a text. If this is set, it is the latter before a separator.
+    pub may_end_in_backslash: bool,
 }
 
 /// What ends a row where the dialect has escapes.
@@ -102,7 +104,8 @@ struct Cursor<'a> {
 impl Syntax {
     pub fn new(delimiter: u8, options: &FileOptions) -> Syntax {
         let dialect = options.dialect.unwrap_or(Dialect::Plain);
-        Syntax { delimiter, quoting: options.quoting, dialect, null: options.null.clone(), row_end: RowEnd::Either }
+        let (quoting, null) = (options.quoting, options.null.clone());
+        Syntax { delimiter, quoting, dialect, null, row_end: RowEnd::Either, may_end_in_backslash: false }
     }
 
     pub fn has_quotes(&self) -> bool {
@@ -292,6 +295,12 @@ impl<'a> Cursor<'a> {
                 _ if dialect.has_escapes() => {
                     self.read_escape(text);
                     continue;
+                }
+                [_, b'"', next @ ..]
+                    if self.syntax.may_end_in_backslash
+                        && next.first().is_none_or(|next| [self.syntax.delimiter, b'\n', b'\r'].contains(next)) =>
+                {
+                    (b"\\", 1)
                 }
                 [_, b'"', ..] => {
                     self.has_escape = true;

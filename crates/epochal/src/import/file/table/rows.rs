@@ -4,6 +4,7 @@
 //! only its own line, and reading goes on with the next.
 
 use super::row::{Fault, Obstacle, Row, Syntax};
+use crate::import::file::dialect::Dialect;
 use crate::import::records::MAX_RECORD_BYTES;
 use anyhow::{Result, ensure};
 use memchr::{memchr_iter, memchr2, memchr2_iter};
@@ -19,18 +20,20 @@ pub struct Rows<R> {
     start: usize,
     is_at_end: bool,
     line: u64,
+    /// That of the first row.
+    width: Option<usize>,
 }
 
 impl<R: Read> Rows<R> {
     pub fn new(input: R, syntax: Syntax) -> Rows<R> {
-        Rows { input, syntax, buffer: Vec::new(), start: 0, is_at_end: false, line: 1 }
+        Rows { input, syntax, buffer: Vec::new(), start: 0, is_at_end: false, line: 1, width: None }
     }
 
     /// Reads the next row that is not blank, and tells whether there was one.
     pub fn read(&mut self, row: &mut Row) -> Result<bool> {
         while self.start < self.buffer.len() || self.fill()? {
             (row.line, row.fault) = (self.line, None);
-            let length = self.cut(row)?;
+            let length = self.cut_to_fit(row)?;
             let text = &self.buffer[self.start..][..length];
             row.has_backslash =
                 row.fault.is_some() || memchr_iter(b'\\', text).any(|at| text.get(at + 1) != Some(&b'N'));
@@ -49,10 +52,30 @@ impl<R: Read> Rows<R> {
             self.start += length;
             self.skip_line()?;
             if !row.is_blank() {
+                self.width = self.width.or(row.fault.is_none().then(|| row.width()));
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Takes PHP's [other meaning](Syntax::may_end_in_backslash) of a quote after a backslash where only that makes a row of the table.
+    fn cut_to_fit(&mut self, row: &mut Row) -> Result<usize> {
+        let (length, width) = (self.cut(row)?, self.width);
+        let fits = |row: &Row| row.fault.is_none() && width.is_none_or(|width| width == row.width());
+        if self.syntax.dialect != Dialect::Php || fits(row) {
+            return Ok(length);
+        }
+        let mut other = Row::default();
+        other.line = row.line;
+        self.syntax.may_end_in_backslash = true;
+        let other_length = self.cut(&mut other);
+        self.syntax.may_end_in_backslash = false;
+        if !fits(&other) {
+            return other_length.map(|_| length);
+        }
+        *row = other;
+        other_length
     }
 
     /// Gives the length of the row without its line break, or 0 if it has a fault.
@@ -144,7 +167,17 @@ mod tests {
 
     /// Each row's line and cells.
     fn read(text: &str, delimiter: u8, quoting: Option<Quoting>) -> Result<Vec<String>> {
-        read_as(text, Syntax { delimiter, quoting, dialect: Dialect::Plain, null: None, row_end: RowEnd::Either })
+        read_as(
+            text,
+            Syntax {
+                delimiter,
+                quoting,
+                dialect: Dialect::Plain,
+                null: None,
+                row_end: RowEnd::Either,
+                may_end_in_backslash: false,
+            },
+        )
     }
 
     fn read_as(text: &str, syntax: Syntax) -> Result<Vec<String>> {
@@ -206,7 +239,7 @@ mod tests {
             let text = [&"a".repeat(READ_BYTES - room), &row, "z"].join(&line_end);
             let last_line = 3 + cells.concat().matches('\n').count();
             let expected = [format!("2 {}", cells.join("|")), format!("{last_line} z")];
-            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None, row_end: RowEnd::Either }).unwrap();
+            let rows = read_as(&text, Syntax { delimiter: b',', quoting: None, dialect, null: None, row_end: RowEnd::Either, may_end_in_backslash: false }).unwrap();
             prop_assert_eq!(&rows[1..], expected);
         }
 
