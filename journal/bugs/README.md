@@ -771,3 +771,8 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [J5: `took` left out a task's first page](v11-j5-took-left-out-the-first-page.md)
 - [I7: `--dialect php` refused a text that ends in a backslash](v11-i7-phps-text-ended-in-a-backslash.md)
 - [Q14: A client that sniffed found no gateway on port 80](v11-q14-sniffing-at-a-default-port.md)
+- [S1: Dead rows beside clean lists stayed for good](v11-s1-dead-rows-beside-clean-lists-stayed.md)
+- [S2: A sweep's header copied all keywords, and outlived them](v11-s2-a-header-copied-all-keywords.md)
+- [A new field's first value was tried by older rules](v11-a-first-value-was-tried-by-older-rules.md)
+- [K85: Quepid could not open the explanation of a `function_score`](v11-k85-quepid-could-not-open-a-function-score.md)
+- [A test counted on a pin that kept nothing](v11-a-test-counted-on-a-pin-that-kept-nothing.md)

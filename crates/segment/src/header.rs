@@ -16,11 +16,14 @@ use crate::column::{Bounds, ColumnKey};
 use crate::deletes::RowSet;
 use epochal_model::ColumnId;
 use epochal_platform::Dir;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 /// A column with more keywords has no codes, and its dictionary could be as large as the rows.
 const MAX_KEYWORDS: usize = u16::MAX as usize;
+/// The dictionaries of a header may take this many bytes together, or one part in so many of its segments' bytes. They are copies.
+const MIN_ROOM_FOR_KEYWORDS: usize = 4 << 20;
+const SHARE_OF_KEYWORDS: usize = 100;
 
 /// Writes and syncs that of some neighbouring segments, each with its dead rows. Their seqs are not [vast](super::rows::Rows::is_vast).
 pub fn build_header(
@@ -51,12 +54,19 @@ pub fn build_header(
     // Where a simulation has shrunk the limit, the columns of facets still have dictionaries.
     let max_keywords = (rows as usize / 3).clamp(dir.limit(MAX_KEYWORDS), MAX_KEYWORDS);
     let keys = segments.iter().flat_map(|(segment, _)| segment.rows.columns().map(|cells| cells.layout.key));
+    let cells_of = |key| Vec::from_iter(segments.iter().filter_map(|(segment, _)| segment.rows.column(key)));
+    let cells = BTreeMap::from_iter(BTreeSet::from_iter(keys).into_iter().map(|key| (key, cells_of(key))));
+    let is_searched = |key| segments.iter().any(|(segment, _)| segment.is_searched(key));
+    let bytes: u64 = segments.iter().map(|(segment, _)| segment.bytes()).sum();
+    let room = MIN_ROOM_FOR_KEYWORDS.max(bytes as usize / SHARE_OF_KEYWORDS);
+    let mut dictionaries = choose_dictionaries(&cells, is_searched, max_keywords, room);
     let (mut columns, mut record_bits) = (Vec::new(), 0);
-    for key in BTreeSet::from_iter(keys) {
-        let sources = Vec::from_iter(segments.iter().filter_map(|(segment, _)| segment.rows.column(key)));
-        let mut layout = join(&sources, sources.len() < segments.len());
+    for (&key, sources) in &cells {
+        let mut layout = join(sources, sources.len() < segments.len());
         if let ColumnKey::Keywords(_) = key {
-            layout.keywords = write_keywords(&mut out, &sources, max_keywords)?;
+            if let Some(keywords) = dictionaries.remove(&key) {
+                layout.keywords = write_keywords(&mut out, keywords)?;
+            }
             let max = layout.keywords.len.checked_sub(2).map_or(u32::MAX.into(), |last| last as i64);
             (layout.bounds, layout.divisor) = (Bounds { min: 0, max, ..layout.bounds }, 1);
         }
@@ -80,7 +90,6 @@ pub fn build_header(
         columns.push(layout);
     }
     let keys = Vec::from_iter(columns.iter().map(|layout| layout.key));
-    let is_searched = |key| segments.iter().any(|(segment, _)| segment.is_searched(key));
     choose_for_lists(&mut columns, |place| sample(keys[place]), is_searched, Format::V5);
 
     let covering = Covering {
@@ -124,18 +133,32 @@ fn join(sources: &[Cells<'_>], is_missing_elsewhere: bool) -> Layout {
     }
 }
 
-/// Writes the keywords of all of these in order, unless they are more than so many.
-fn write_keywords(out: &mut Output<'_>, sources: &[Cells<'_>], most: usize) -> io::Result<Array> {
-    /// Those of one segment. Longer ones are no facet's, and would all be held in memory.
-    const MAX_BYTES: usize = 8 << 20;
-    let mut all = BTreeSet::new();
-    for source in sources {
-        let is_small = source.distinct() <= most && source.keyword_bytes() <= MAX_BYTES;
-        all.extend(if is_small { source.keywords() } else { Vec::new() });
-        if !is_small || all.len() > most {
-            return Ok(Array::default());
+/// The keywords of the columns that have at most so many, for as long as there is room. Those that searches have read come first, and then the smallest.
+fn choose_dictionaries(
+    columns: &BTreeMap<ColumnKey, Vec<Cells<'_>>>,
+    is_searched: impl Fn(ColumnKey) -> bool,
+    most: usize,
+    mut room: usize,
+) -> BTreeMap<ColumnKey, BTreeSet<Vec<u8>>> {
+    let mut in_turn = Vec::from_iter(columns.iter().filter(|(key, _)| matches!(key, ColumnKey::Keywords(_))));
+    in_turn.sort_by_cached_key(|&(&key, sources)| (!is_searched(key), sources.iter().map(Cells::keyword_bytes).max()));
+    let choose = |(&key, sources): (&ColumnKey, &Vec<Cells<'_>>)| {
+        let (mut all, mut bytes) = (BTreeSet::new(), 0);
+        for source in sources {
+            (source.distinct() <= most && source.keyword_bytes() <= room).then_some(())?;
+            for keyword in source.keywords() {
+                let length = keyword.len();
+                bytes += if all.insert(keyword) { length } else { 0 };
+            }
+            (all.len() <= most && bytes <= room).then_some(())?;
         }
-    }
+        room -= bytes;
+        Some((key, all))
+    };
+    in_turn.into_iter().filter_map(choose).collect()
+}
+
+fn write_keywords(out: &mut Output<'_>, all: BTreeSet<Vec<u8>>) -> io::Result<Array> {
     let mut positions = vec![out.position() as u64];
     for keyword in all {
         out.buffer.extend(keyword);

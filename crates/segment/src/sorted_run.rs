@@ -185,8 +185,11 @@ impl SortedRun {
 
     /// What those take.
     pub fn bytes(&self) -> u64 {
-        let header = if self.header.is_own { 0 } else { self.header.rows.file.stored().len() as u64 };
-        header + self.slabs.iter().map(|slab| slab.bytes()).sum::<u64>()
+        self.header_bytes() + self.slabs.iter().map(|slab| slab.bytes()).sum::<u64>()
+    }
+
+    fn header_bytes(&self) -> u64 {
+        if self.header.is_own { 0 } else { self.header.rows.file.stored().len() as u64 }
     }
 
     pub fn debt_bytes(&self) -> u64 {
@@ -200,11 +203,11 @@ impl SortedRun {
 
     /// About how many of its bytes, other than debts, were then of dead rows, given how many rows are alive.
     pub fn dead_bytes(&self, living: u32) -> f64 {
+        let dead_of = |versions: u32| f64::from(versions.saturating_sub(living)) / f64::from(versions.max(1));
         let of_slab = |slab: &Arc<Slab>| {
-            let dead_versions = f64::from(slab.versions.saturating_sub(living)) / f64::from(slab.versions.max(1));
-            slab.bytes().saturating_sub(slab.debt_bytes()) as f64 * slab.weights.dead_share(dead_versions)
+            slab.bytes().saturating_sub(slab.debt_bytes()) as f64 * slab.weights.dead_share(dead_of(slab.versions))
         };
-        self.slabs.iter().map(of_slab).sum()
+        self.header_bytes() as f64 * dead_of(self.header.rows.len()) + self.slabs.iter().map(of_slab).sum::<f64>()
     }
 
     /// Those bytes of its first slab that a sweep has passed, and nobody will read but for a pin.

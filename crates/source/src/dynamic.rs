@@ -9,6 +9,7 @@ use crate::mapping::{add_properties, prefer_default_search};
 use crate::path_hashes::PathHashes;
 use crate::templates::Templates;
 use crate::{Analysis, check_copies, date, doc_count, excerpt};
+use epochal_compat::ClusterVersion;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{
     Error, ErrorKind, Extent, Field, FieldKind, Fractions, MappingChange, MappingOptions, Schema, UnknownFields,
@@ -36,6 +37,8 @@ pub struct Discovery<'a> {
     lacks_rules: bool,
     /// See [`Discovery::barred`].
     is_barred: bool,
+    /// See [`Discovery::at_version`].
+    version: ClusterVersion,
     /// See [`Discovery::keep_fractions`].
     fractions: Option<&'a Fractions>,
     /// Made for the first document that needs more than a glance.
@@ -53,6 +56,7 @@ impl<'a> Discovery<'a> {
             has_precedents: false,
             lacks_rules: false,
             is_barred: false,
+            version: ClusterVersion::FIRST,
             fractions: None,
             grown: None,
             weight: 0,
@@ -70,6 +74,11 @@ impl<'a> Discovery<'a> {
     /// refused, since to ignore the field would hide it from searches for good.
     pub fn without_rules(self, lacks_rules: bool) -> Discovery<'a> {
         Discovery { lacks_rules, ..self }
+    }
+
+    /// From cluster version 11, a source is tried by all the rules that the coordinator will give its new fields.
+    pub fn at_version(self, version: ClusterVersion) -> Discovery<'a> {
+        Discovery { version, ..self }
     }
 
     /// Tells whether a restore has yet to give the index's fields their multi-fields. Then any source is refused.
@@ -134,6 +143,9 @@ impl<'a> Discovery<'a> {
         if outcome.is_ok() && !growth.fractional.is_empty() {
             growth.schema.truncate(before);
             outcome = growth.members("", &mut start.clone());
+        }
+        if self.version >= ClusterVersion::V11 {
+            schema.fields[before.fields..].iter_mut().for_each(|field| field.give_rules_of_new_field(self.version));
         }
         // A stored document must stay editable, whatever objects it has.
         if outcome.is_ok() && schema.objects.len() > before.objects && !self.has_precedents {

@@ -247,8 +247,16 @@ fn describe(schema: &Schema, query: &Query) -> String {
             }
         }
         Query::FunctionScore(scored) => {
-            format!("function score, score mode [{:?}], boost mode [{:?}], of:", scored.score_mode, scored.boost_mode)
-                .to_lowercase()
+            // Tools such as Quepid open only the parts that are in Lucene's words.
+            let whole = match scored.boost_mode {
+                BoostMode::Multiply => "product",
+                BoostMode::Sum => "sum",
+                BoostMode::Average => "half the sum",
+                BoostMode::Max => "max",
+                BoostMode::Min => "min",
+                BoostMode::Replace => "boost mode [replace],",
+            };
+            format!("function score, score mode [{:?}], {whole} of:", scored.score_mode).to_lowercase()
         }
         _ => "a part that is not broken down".into(),
     }

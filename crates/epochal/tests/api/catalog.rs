@@ -67,8 +67,9 @@ fn a_restore_is_held_to_what_the_nodes_have_memory_for() {
     // What is repeated takes no room.
     restoring.put("/big-0/_mapping?timeout=60s", wide_mapping()).ok();
 
-    // What is deleted takes room for as long as it is pinned. A point in time would end with its own index.
-    client.send("POST", "/shop/_search/point_in_time?keep_alive=10m&timeout=60s", "").ok();
+    // What is deleted takes room for as long as it is pinned. Only a scroll keeps other indexes than its oldest.
+    (0..2).for_each(|id| drop(client.put(&format!("/shop/_doc/{id}?timeout=60s"), json!({})).ok()));
+    client.send("POST", "/shop,big-*/_search?scroll=10m&size=1&timeout=60s", "").ok();
     (0..128).for_each(|number| drop(client.delete(&format!("/big-{number}?timeout=60s")).ok()));
     let refusal = (200..260).map(create).find(|reply| reply.status != 200).expect("the deleted ones still count");
     assert_eq!(refusal.status, 429);

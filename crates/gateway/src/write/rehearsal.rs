@@ -77,6 +77,7 @@ pub(super) fn depends_on_source(write: &Write, catalog: &Catalog, target: &Targe
 pub(super) fn discovery<'a>(catalog: &Catalog, target: &Target, index: &'a Index) -> Discovery<'a> {
     let lacks_rules = catalog.lacks_its_rules(target);
     Discovery::new(&index.schema)
+        .at_version(catalog.cluster_version_at(epochal_model::Epoch(u64::MAX)))
         .with_precedents(catalog.may_add_what_it_ignored(target))
         .without_rules(lacks_rules)
         .barred(lacks_rules && catalog.bars_documents(index.id))

@@ -316,7 +316,15 @@ impl<'a> Sweeping<'a> {
         let begun = sweeps(self.table).next().is_none().then(|| self.best_runs(worth)).flatten();
         let best = steps.chain(begun).chain(self.best_rows(worth)).max_by(|a, b| a.0.total_cmp(&b.0));
         // The garbage may be where a sweep has been already, or in runs that are younger.
-        Some(best.or_else(|| self.best_runs(worth))?.1)
+        Some(best.or_else(|| self.best_runs(worth)).or_else(|| self.best_own_runs(worth))?.1)
+    }
+
+    /// The rows of a segment that has its own lists go only with those, or once a sweep has taken those off it.
+    fn best_own_runs(&self, worth: impl Fn(&[Candidate]) -> Option<f64>) -> Option<(f64, Choice)> {
+        best_of(self.table.len(), |places| {
+            let are_own = self.table[places.clone()].iter().all(|run| run.is_own);
+            worth(&self.everything[places.clone()]).filter(|_| are_own).zip(self.way_to_merge(places))
+        })
     }
 }
 
@@ -337,4 +345,27 @@ fn debts_that_cannot_meet_their_counts_have_no_run_rewritten() {
         Sweeping::new(&Policy::SEARCHED, &table, Sizes::new(2e9, 2e9, |limit| limit), f64::INFINITY).choose()
     };
     assert_eq!([choice(1000), choice(1 << 36)], [Some(Choice::Sweep(0..3)), None]);
+}
+
+#[test]
+fn a_littered_table_has_a_job_wherever_its_garbage_lies() {
+    for case in 0..8 {
+        let (is_own, is_in_rows, bytes) = (case & 1 > 0, case & 2 > 0, if case & 4 > 0 { 1e9 } else { 1e7 });
+        let part = |is_littered: bool| Candidate {
+            rows: 1,
+            bytes: if is_littered { bytes } else { bytes / 10.0 },
+            dead_share: if is_littered { 0.6 } else { 0.0 },
+            ..Candidate::default()
+        };
+        let table = Vec::from_iter((0..4).map(|place| RunCandidate {
+            lists: part(!is_in_rows),
+            segments: vec![part(is_in_rows)],
+            is_own,
+            seqs: 1000 * place..1000 * (place + 1),
+            sweep: None,
+        }));
+        let sizes = Sizes::new(4.4 * bytes, 4.4 * bytes, |limit| limit);
+        let job = Sweeping::new(&Policy::SEARCHED, &table, sizes, f64::INFINITY).against_garbage();
+        assert!(job.is_some(), "own: {is_own}, in rows: {is_in_rows}, {bytes} bytes");
+    }
 }

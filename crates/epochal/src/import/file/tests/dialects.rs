@@ -100,11 +100,11 @@ fn a_quote_after_a_backslash_is_read_as_each_dialect_that_is_named_means_it() {
         }
     }
     assert!(read("\"A1\";\"27\\\"\"\n\"A2\";\"Desk\"\n", "").unwrap_err().to_string().contains("--dialect mysql-csv"));
-    // PHP cannot read its own row back if a text ends in a backslash.
     assert!(read(export("php.csv"), "").unwrap_err().to_string().contains("--dialect php"));
     let documents = read(export("php.csv"), "--dialect php").unwrap().1;
     let title = |place: usize| serde_json::from_str(&documents[place]).map(|it: Value| it["title"].clone()).ok();
-    let expected = [Some(r#"27" screen"#), Some(r#"27\" screen"#), None, Some(r#"{"a":"x\"y"}"#), Some("x")];
+    let expected =
+        [Some(r#"27" screen"#), Some(r#"27\" screen"#), Some(r"C:\new dir\"), Some(r#"{"a":"x\"y"}"#), Some("x")];
     assert_eq!([0, 1, 2, 3, 4].map(title), expected.map(|title| title.map(Value::from)));
 }
 
