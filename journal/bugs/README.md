@@ -707,6 +707,9 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [Q7: The filter `limit` gave a false last shingle](v11-q7-limit-left-a-gap.md)
 - [Q8: A star after a typo's distance was dropped](v11-q8-a-star-after-a-distance-was-dropped.md)
 - [Q9: A search of all fields left out indexed prefixes](v11-q9-all-fields-left-out-indexed-prefixes.md)
+- [Q10: lookups beside `top_hits` passed the node's memory](v11-q10-lookups-beside-top-hits-passed-memory.md)
+- [Q11: a keystroke over long texts was refused](v11-q11-a-keystroke-over-long-texts-was-refused.md)
+- [Q12: typos in two texts were refused by small nodes](v11-q12-typos-were-refused-by-small-nodes.md)
 - [Q13: A synonym with a spare comma had its index refused](v11-q13-a-spare-comma-refused-an-index.md)
 - [R1: A planned restart had long writes applied twice](v11-r1-a-restart-cut-long-writes-off.md)
 - [R2: `epochal ready` failed for every node but the seeds](v11-r2-ready-failed-for-every-node-but-the-seeds.md)
@@ -728,6 +731,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R14: The balancer gave up before a request's timeout](v11-r14-the-balancer-gave-up-early.md)
 - [R15: Behind the balancer, a search outlived its client](v11-r15-the-balancer-kept-a-search.md)
 - [A compressed bulk got a 429 for ever](v11-t-a-compressed-bulk-got-a-429-for-ever.md)
+- [A long question with `fuzziness` was refused](v11-t-a-long-question-with-typos-was-refused.md)
 - [A planned restart cut off the answer to a large bulk](v11-t-a-restart-cuts-off-a-large-answer.md)
 - [A drain cut off a client that was reading steadily](v11-t-a-drain-cut-off-a-steady-reader.md)
 - [A steady upload used up its default timeout](v11-t-a-slow-upload-used-up-its-timeout.md)
@@ -735,6 +739,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [Hibernate Search rejected the index that it had made](v11-t-hibernate-rejected-its-own-index.md)
 - [Dates that Java prints were refused, or came back unreadable](v11-t-javas-dates-were-refused.md)
 - [Java's client got a 500 for a write by a query after a minute (open)](v11-t-javas-minute-ended-a-write-by-a-query.md)
+- [Patterns of `_source` spelt out the keys of a hidden object](v11-t-patterns-spelt-out-hidden-keys.md)
 - [A salvage read nothing of a copy whose manifest was damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
 - [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
 - [Two stories had passed by their seed](v11-two-stories-that-passed-by-their-seed.md)
@@ -753,7 +758,16 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [V11: `fields` gave only the last nested vector](v11-v11-fields-gave-only-the-last-vector.md)
 - [V12: a nested `knn` that was filtered by a `query_string` found nothing](v11-v12-nested-knn-with-a-query-string-found-nothing.md)
 - [V13: long vectors were retrained for ever](v11-v13-long-vectors-were-retrained-for-ever.md)
+- [V14: listings with very many vectors were never refiled](v11-v14-many-vectors-were-never-refiled.md)
+- [V15: a script of vectors froze its gateway](v11-v15-a-vector-script-froze-its-gateway.md)
+- [V16: a function of vectors in a script field outlasted its timeout](v11-v16-a-script-field-outlasted-its-timeout.md)
+- [V17: a small `hybrid` passed the node's memory](v11-v17-a-small-hybrid-passed-memory.md)
 - [V18: a script of vectors failed for a document that was no match](v11-v18-vector-script-failed-for-no-match.md)
+- [V19: an exact search was refused above 100,000 matches](v11-v19-an-exact-search-was-refused.md)
+- [V20: a script that computes a name was refused](v11-v20-a-computed-name-was-refused.md)
+- [V21: stores of vectors could not filter by all of some tags](v11-v21-stores-could-not-filter-by-all-tags.md)
+- [V22: `index.knn.space_type` was refused](v11-v22-the-space-of-an-index-was-refused.md)
+- [Small faults of vectors and `hybrid`](v11-v-small-faults-of-vectors.md)
 - [W1: The retry of a large bulk was cut elsewhere](v11-w1-a-retry-was-cut-elsewhere.md)
 - [W2: A write that was given up undid a later one](v11-w2-a-write-that-was-given-up-undid-a-later-one.md)
 - [W3: The rest of a costly bulk was left to its client](v11-w3-a-costly-bulk-was-left-to-its-client.md)

@@ -24,6 +24,7 @@ def definition():
     method = {"name": "hnsw", "engine": "lucene", "parameters": {"m": 100, "ef_construction": 512}}
     fields = {space: {"type": "knn_vector", "dimension": 6, "method": method | {"space_type": space}} for space in SPACES}
     others = {"title": {"type": "text"}, "kind": {"type": "keyword"}, "price": {"type": "integer"}}
+    others["info"] = {"properties": {"note": {"type": "text"}, "look": fields["l2"]}}
     properties = fields | others | {"parts": {"type": "nested", "properties": fields}}
     return {"settings": {"knn": True, "number_of_shards": 1, "number_of_replicas": 0, "refresh_interval": -1}, "mappings": {"properties": properties}}
 
@@ -31,7 +32,25 @@ def definition():
 def document(draw, price):
     vectors = lambda: {space: vector(draw) for space in SPACES}
     title = " ".join(draw.choices(WORDS, k=draw.randint(1, 12)))
-    return vectors() | {"title": title, "kind": draw.choice("abcd"), "price": price, "parts": [vectors() for _ in range(draw.randint(1, 4))]}
+    return info(draw) | vectors() | {"title": title, "kind": draw.choice("abcd"), "price": price, "parts": [vectors() for _ in range(draw.randint(1, 4))]}
+
+
+def info(draw):
+    """The same two fields, under any of the keys that lead to them."""
+    note, look = " ".join(draw.choices(WORDS, k=draw.randint(1, 12))), vector(draw)
+    spellings = [{"info": {"note": note}}, {"info.note": note}, {"info.note.": note}, {"info": {"note.": note}}, {"info.": {"note": note}}]
+    return draw.choice(spellings) | {"info.look": look}
+
+
+def dotted(draw):
+    words = " ".join(draw.sample(WORDS, 2))
+    typed = words[: -draw.randint(1, 2)]
+    if draw.random() < 0.25:
+        return {"query": knn(draw, "look", "info."), "size": 30}
+    queries = [{"match_phrase": {"info.note": words}}, {"match_phrase_prefix": {"info.note": typed}},
+               {"match_bool_prefix": {"info.note": {"query": typed, "operator": "and"}}}]
+    # OpenSearch 2 has another scale for the scores of words.
+    return {"query": draw.choice(queries), "size": 30, "sort": [{"price": "desc"}], "track_total_hits": draw.random() < 0.5}
 
 
 def narrowing(draw):
@@ -59,7 +78,9 @@ def nested(draw):
 def hybrid(draw):
     words = lambda: {"match": {"title": " ".join(draw.sample(WORDS, draw.randint(1, 3)))}}
     near = lambda: knn(draw, draw.choice(SPACES))
-    kinds = [words, words, near, near, lambda: narrowing(draw), lambda: {"match": {"title": "absent"}}]
+    # Some matches of this score 0.
+    optional = lambda: {"bool": {"filter": narrowing(draw), "should": draw.choice([words(), {"match": {"title": "absent"}}])}}
+    kinds = [words, words, near, near, optional, lambda: narrowing(draw), lambda: {"match": {"title": "absent"}}]
     queries = [draw.choice(kinds)() for _ in range(draw.randint(1, 4))]
     shares = [draw.randint(1, 9) for _ in queries]
     weights = {"parameters": {"weights": [it / sum(shares) for it in shares]}} if draw.random() < 0.5 else {}
@@ -72,8 +93,9 @@ def hybrid(draw):
         search["query"]["hybrid"]["pagination_depth"] = draw.randint(5, 60)
         search["from"] = draw.choice([0, 0, 3])
     extras = {"post_filter": narrowing(draw), "aggs": {"kinds": {"terms": {"field": "kind"}}}, "sort": [{"price": "desc"}]}
-    # OpenSearch ends a sorted page where a query's depth does.
-    if search["query"]["hybrid"].get("pagination_depth", DOCUMENTS) < search.get("from", 0) + search["size"]:
+    # OpenSearch ends a sorted page where a query's depth does, and leaves out of it the matches that score 0.
+    is_shallow = search["query"]["hybrid"].get("pagination_depth", DOCUMENTS) < search.get("from", 0) + search["size"]
+    if is_shallow or any("bool" in it for it in queries):
         del extras["sort"]
     return search | {key: it for key, it in extras.items() if draw.random() < 0.15}
 
@@ -91,6 +113,7 @@ def difference(search, theirs, ours):
         return "number of hits"
     is_close = lambda a, b: a == b or None not in (a, b) and math.isclose(a, b, rel_tol=TOLERANCE, abs_tol=1e-5)
     objects = lambda hit: [it["_nested"] for it in hit.get("inner_hits", {}).get("parts", {}).get("hits", {}).get("hits", [])]
+    by_id = {hit["_id"]: hit for hit in theirs["hits"]}
     scores = {hit["_id"]: hit["_score"] for hit in theirs["hits"]}
     for a, b in zip(theirs["hits"], ours["hits"]):
         if "sort" in search:
@@ -103,9 +126,9 @@ def difference(search, theirs, ours):
         ends = [theirs["hits"][-1]] + theirs["hits"][: bool(search.get("from"))]
         if not any(is_close(scores.get(b["_id"], end["_score"]), b["_score"]) for end in ends):
             return "hits"
-        if objects(a) != objects(b):
+        if objects(by_id.get(b["_id"], b)) != objects(b):
             return "inner hits"
-    return theirs["total"] != ours["total"] and "total"
+    return theirs.get("total") != ours.get("total") and "total"
 
 
 def for_lucene(search):
@@ -120,6 +143,8 @@ def graph_misses(servers, query):
     """Whether, for a `knn` alone, OpenSearch has found only neighbours that are no nearer than ours, and some that are further."""
     if "hybrid" in query:
         return any(graph_misses(servers, it) for it in query["hybrid"]["queries"] if "knn" in it)
+    if not {"knn", "nested"} & set(query):
+        return False
     search = {"query": query, "size": DOCUMENTS, "_source": False}
     answers = [server.send("POST", f"/{INDEX}/_search", it) for server, it in zip(servers, [for_lucene(search), search])]
     theirs, ours = ([hit["_score"] for hit in it["hits"]["hits"]] for it in answers)
@@ -146,7 +171,7 @@ def main():
             assert set(server.bulk(INDEX, [line for it in bulk for line in ({"index": {"_id": str(it["price"])}}, it)])) == {(201, "created")}
     tally = collections.Counter()
     plain = lambda draw: {"query": knn(draw, draw.choice(SPACES)), "size": 30}
-    for name, make in {"knn": plain, "radial": radial, "nested": nested, "hybrid": hybrid}.items():
+    for name, make in {"knn": plain, "radial": radial, "nested": nested, "hybrid": hybrid, "dotted": dotted}.items():
         for _ in range(args.searches):
             search = make(draw) | {"_source": False}
             answers = [server.send("POST", f"/{INDEX}/_search", it) for server, it in zip(servers, [for_lucene(search), search])]

@@ -73,7 +73,7 @@ impl Lookup {
                 fields.push(stored_values(&index, visible.as_ref().map_or(&[], Visible::indexed), names, meter)?);
             }
         }
-        documents.iter_mut().flatten().for_each(|document| epochal_source::hide_source(&index.schema, document));
+        documents.iter_mut().flatten().try_for_each(|document| reader.show_source(&index, filter, document))?;
         meter.spend(room_for(documents.iter().flatten()))?;
         Ok(Found { index, documents, fields })
     }

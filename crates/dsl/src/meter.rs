@@ -2,7 +2,7 @@
 
 use crate::failure::Result;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Account, Epoch, Error, ErrorKind, WallTime};
+use epochal_model::{Account, Epoch, Error, WallTime};
 use epochal_platform::{Deadline, in_turn};
 use jiff::Timestamp;
 
@@ -69,10 +69,8 @@ impl<'a> Meter<'a> {
 
     /// Runs work that is like scanning so many bytes, and that a small request can make very long.
     pub fn in_turn<T>(self, bytes: usize, work: impl FnOnce() -> T) -> Result<T> {
-        in_turn(bytes, self.account.holder(), || self.deadline.left(), work).ok_or_else(|| {
-            let reason = "this gateway is working on as many slow requests as it can";
-            self.check_time().err().unwrap_or_else(|| ErrorKind::Overloaded.because(reason).into())
-        })
+        in_turn(bytes, self.account.holder(), || self.deadline.left(), work)
+            .ok_or_else(|| Error::without_a_turn(self.deadline.has_passed()).into())
     }
 
     /// Fails once the deadline has passed.

@@ -120,7 +120,9 @@ pub fn of_search(script: Json, variables: &[&str], schema: &Schema, meter: Meter
     if script.reads_vectors.0 && !script.fields.iter().any(|field| field.is_vector.0) {
         return Err(ErrorKind::Script.because("a function of vectors needs a field of type [knn_vector]").into());
     }
-    if script.reads_vectors.0 && script.fields.iter().any(|field| field.is_vector.0 && schema.is_nested(field.id)) {
+    let program = epochal_script::compile(&source)?;
+    let mut nested_vectors = script.fields.iter().filter(|field| field.is_vector.0 && schema.is_nested(field.id));
+    if nested_vectors.any(|field| program.may_read(&field.name, &script.params)) {
         return Err(ErrorKind::Script
             .because("a script cannot read the vectors of nested objects; use a [knn]")
             .into());

@@ -48,6 +48,7 @@ pub use epochal_search::{
     matches_object, occurrences, rank_objects, windows,
 };
 pub use read::changes::{ChangePage, WantedChanges};
+pub use read::scripts::{Reading, Subject, run_once};
 pub use read::timeline::{RoundTrips, SearchTimes, TimeSums};
 pub use read::visible::Visible;
 pub use read::{Expiry, PinUse, Read, ReadOptions, Reader};

@@ -77,7 +77,7 @@ impl Pool {
             holder: OnceLock::new(),
             bytes: AtomicUsize::new(0),
         };
-        Account { request: Arc::new(request), charged: AtomicUsize::new(0) }
+        Account { request: Arc::new(request), charged: AtomicUsize::new(0), max_charged: usize::MAX }
     }
 
     /// How many bytes accounts have drawn.
@@ -174,6 +174,7 @@ fn drawn_for(bytes: usize) -> usize {
 pub struct Account {
     request: Arc<Balance>,
     charged: AtomicUsize,
+    max_charged: usize,
 }
 
 impl Account {
@@ -201,7 +202,17 @@ impl Account {
 
     /// An account for something that is freed earlier or later than the rest of the request. They share one limit.
     pub fn part(&self) -> Account {
-        Account { request: self.request.clone(), charged: AtomicUsize::new(0) }
+        self.part_up_to(usize::MAX)
+    }
+
+    /// The same, but it is also over its budget once it has been charged so much itself.
+    pub fn part_up_to(&self, max_charged: usize) -> Account {
+        Account { request: self.request.clone(), charged: AtomicUsize::new(0), max_charged }
+    }
+
+    /// The most that a step of a search may take, on a node with as much memory as this one.
+    pub fn limit_of_a_step(&self) -> usize {
+        self.request.pool.max_for_one() / MAX_STEPS_IN_A_POOL
     }
 
     /// Asks for memory that is about to be used. A refusal charges nothing, and is [`ErrorKind::OverBudget`] if the
@@ -209,7 +220,9 @@ impl Account {
     pub fn charge(&self, bytes: usize) -> Result<(), Error> {
         let pool = &self.request.pool;
         let withheld = self.request.withheld.get().copied().unwrap_or(0);
-        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) + withheld > self.request.limit() {
+        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) + withheld > self.request.limit()
+            || self.charged().saturating_add(bytes) > self.max_charged
+        {
             return Err(ErrorKind::OverBudget.because(format!(
                 "this request needs more than the {} MB that the node's --memory allows for it; ask for less at a \
                  time, or send smaller bulks",

@@ -92,6 +92,12 @@ impl ErrorKind {
 }
 
 impl Error {
+    /// For long work that has waited in vain for its turn.
+    pub fn without_a_turn(has_timed_out: bool) -> Error {
+        let reason = "this gateway is working on as many slow requests as it can";
+        if has_timed_out { Error::timed_out() } else { ErrorKind::Overloaded.because(reason) }
+    }
+
     /// The error for a request whose own work outlasted its timeout.
     pub fn timed_out() -> Error {
         ErrorKind::TimedOut.because(

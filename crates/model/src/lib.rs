@@ -35,6 +35,7 @@ mod pattern;
 mod positions;
 mod precision;
 mod query;
+mod query_size;
 mod recursion;
 mod schema;
 mod script;

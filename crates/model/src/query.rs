@@ -19,8 +19,8 @@ pub enum Query {
     None,
     /// A word of a text field, a keyword, or `true` or `false`, scored by BM25 (by 1 if the field is not indexed).
     Term(FieldId, String),
-    /// Any of these words or keywords, with score 1.
-    Terms(FieldId, Vec<String>),
+    /// Any of these words or keywords, with score 1. A list may be long, so its copies share it.
+    Terms(FieldId, Arc<[String]>),
     /// A word or keyword between these bounds, by bytes, with score 1.
     TermRange(FieldId, Bound<String>, Bound<String>),
     /// Any of these encoded [`number`](crate::number)s, with score 1.
@@ -32,7 +32,7 @@ pub enum Query {
     /// The field has a value, with score 1.
     Exists(FieldId),
     /// Any of these documents, with score 1.
-    Ids(Vec<String>),
+    Ids(Arc<[String]>),
     /// A combination.
     Bool(#[serde(deserialize_with = "recursive")] Bool),
     /// What the query matches, with score 1.
@@ -268,7 +268,7 @@ pub struct Weight {
 pub struct Fuzzy {
     /// A text or a keyword.
     pub field: FieldId,
-    /// Of at most [`Fuzzy::MAX_CHARS`] characters.
+    /// Before cluster version 11, it has at most [`Fuzzy::MAX_CHARS`] characters.
     pub word: String,
     /// How many characters may be added, removed or replaced.
     pub edits: u8,

@@ -265,6 +265,8 @@ pub struct Schema {
 impl Schema {
     /// The setting for how long the version of a deleted document is remembered.
     pub const GC_DELETES: &str = "gc_deletes";
+    /// The setting that has the `space_type` of the vectors whose fields do not say.
+    pub const VECTOR_SPACE: &str = "knn.space_type";
     /// For so long, a deleted document's version is promised to carry on, whatever that setting is.
     pub const LEAST_LIFE_OF_DELETES: std::time::Duration = std::time::Duration::from_secs(10 * 60);
 

@@ -203,11 +203,7 @@ impl Calculation<'_> {
             Node::Constant(_) | Node::First(..) => self.of(node),
             Node::Score => Some(Value::double(self.score)),
             Node::Local(local) => Some(self.locals[*local]),
-            Node::Size(field) => {
-                let mut size = 0;
-                self.document.numbers(*field, &mut |_| size += 1);
-                Some(Value::Int(size))
-            }
+            Node::Size(field) => Some(Value::Int(self.document.count_numbers(*field) as i32)),
             Node::Binary(op, both) => arithmetic(*op, self.of(&both[0])?, self.of(&both[1])?),
             Node::Choice(all) => {
                 let Value::Boolean(is_true) = self.of(&all[0])? else { return None };

@@ -106,6 +106,19 @@ impl Program {
         (!self.has_computed_names).then_some(&self.names)
     }
 
+    /// Whether it spells out a field of `doc`, or computes a name and has that one among its strings or in the JSON of its parameters.
+    /// It reads no field that it only asks `containsKey` for.
+    pub fn may_read(&self, field: &str, params: &str) -> bool {
+        let is_a_string = |quote: char| {
+            let literal = format!("{quote}{field}{quote}");
+            let mut places = self.source.match_indices(&literal);
+            places.any(|(at, _)| !self.source[..at].trim_end_matches([' ', '(']).ends_with("containsKey"))
+        };
+        let may_compute = || params.contains(&format!("\"{field}\"")) || is_a_string('\'') || is_a_string('"');
+        self.first_uses[2].is_some()
+            && (self.names.iter().any(|name| name == field) || self.has_computed_names && may_compute())
+    }
+
     /// Whether it calls any of the functions of vectors, which only the scripts of searches have.
     pub fn compares_vectors(&self) -> bool {
         self.compares_vectors

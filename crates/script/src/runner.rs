@@ -36,6 +36,13 @@ pub trait DocValues {
         first
     }
 
+    /// How many they are.
+    fn count_numbers(&mut self, field: FieldId) -> usize {
+        let mut count = 0;
+        self.numbers(field, &mut |_| count += 1);
+        count
+    }
+
     /// Gives a field's distinct keywords, in any order.
     fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8]));
 
@@ -73,8 +80,7 @@ pub fn bind(
     fields.sort_by(|a, b| a.name.cmp(&b.name));
     let reads_id =
         program.first_uses[2].is_some() && (program.mentions_id || names.is_none() && params.contains(r#""_id""#));
-    let is_named = |field: &ScriptField| names.is_some() || params.contains(&format!("\"{}\"", field.name));
-    let reaches_vector = program.first_uses[2].is_some() && fields.iter().any(|it| it.is_vector.0 && is_named(it));
+    let reaches_vector = fields.iter().any(|it| it.is_vector.0 && program.may_read(&it.name, &params));
     Ok(SearchScript {
         reads_vectors: Since(program.compares_vectors || reaches_vector),
         source: source.into(),

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 /// An address or a `search_as_you_type` has multi-fields that no mapping shows.
 const MOST_FIELDS_FOR_A_DEFINITION: usize = 4;
 /// How the names of the settings begin that are final, or that a mapping is read or a delete is written by.
-const NEEDED_AT_ONCE: [&str; 9] = [
+const NEEDED_AT_ONCE: [&str; 10] = [
     Schema::GC_DELETES,
+    Schema::VECTOR_SPACE,
     "analysis",
     "mapping.coerce",
     "mapping.ignore_malformed",

@@ -223,6 +223,18 @@ impl Analysis {
         self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
     }
 
+    /// Those of one field.
+    pub fn covered_in(&self, field: FieldId) -> impl ExactSizeIterator<Item = Covered<'_>> {
+        let Findings { cells, keywords, .. } = &self.findings;
+        let own = cells.partition_point(|it| it.0 < field)..cells.partition_point(|it| it.0 <= field);
+        cells[own].iter().map(|(_, cell)| cell.get(keywords))
+    }
+
+    /// How much memory they all take.
+    pub fn bytes_of_covered(&self) -> usize {
+        size_of_val(&self.findings.cells[..]) + self.findings.keywords.len()
+    }
+
     /// A field's number of words or of distinct keywords, unless it has no value, or is of nested objects.
     #[inline]
     pub fn length(&self, field: FieldId) -> Option<u32> {

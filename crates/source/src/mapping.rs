@@ -357,7 +357,7 @@ fn add_field(
     let mut field = Field { path: path.into(), ..varieties::new_field(schema, name, kind, variety) };
     let is_vector = variety == Some(Variety::Vector);
     if is_vector {
-        crate::vectors::mapping::read(&mut field, definition)?;
+        crate::vectors::mapping::read(schema, &mut field, definition)?;
     }
     for (parameter, value) in definition.iter().filter(|_| !is_vector) {
         let unfit = |what| invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)));

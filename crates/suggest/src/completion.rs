@@ -188,7 +188,7 @@ impl Suggester<'_> {
         let mut lists = Vec::new();
         for (own, words) in &by_boost {
             for (other, should) in &filters {
-                let filter = vec![Query::Terms(self.id, words.clone())];
+                let filter = vec![Query::Terms(self.id, words.clone().into())];
                 let query = Bool { filter, should: should.clone(), minimum_should_match: 1, ..Bool::default() };
                 lists.push((*own as f32 + *other as f32, Query::Bool(query)));
             }
@@ -200,14 +200,14 @@ impl Suggester<'_> {
     /// Matches at least the documents that have an input in a context.
     fn candidates_in(&self, context: &Context) -> Query {
         let schema = &self.corpus.index.schema;
-        let own = Query::Terms(self.id, vec![context_term(&context.name, &context.value)]);
+        let own = Query::Terms(self.id, [context_term(&context.name, &context.value)].into());
         let path = contexts_of(self.field).find(|(name, _)| *name == context.name).and_then(|(_, path)| path);
         let is_whole = |it: &Field| it.kind == FieldKind::Keyword && it.indexed;
         match path.and_then(|path| schema.find(path)) {
             _ if context.is_prefix => Query::All,
             None => own,
             Some((id, field)) if is_whole(field) && !field.flat && field.variety().is_none() => {
-                let should = vec![own, Query::Terms(id, vec![context.value.clone()])];
+                let should = vec![own, Query::Terms(id, [context.value.clone()].into())];
                 Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() })
             }
             Some(_) => Query::All,

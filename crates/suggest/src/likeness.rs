@@ -67,7 +67,7 @@ pub async fn more_like_this(corpus: Corpus<'_>, mut options: Object) -> Result<Q
         should.push(Query::Bool(Bool { should: words, minimum_should_match, ..Bool::default() }));
     }
     let must_not =
-        Vec::from_iter((!includes_own && !like.ids.is_empty()).then(|| Query::Ids(Vec::from_iter(like.ids))));
+        Vec::from_iter((!includes_own && !like.ids.is_empty()).then(|| Query::Ids(like.ids.into_iter().collect())));
     Ok(if should.is_empty() {
         Query::None
     } else {

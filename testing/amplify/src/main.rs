@@ -90,7 +90,10 @@ impl Cli {
     fn sends(&self, kind: &str) -> bool {
         let is_among = |names: &[String]| names.iter().any(|name| name == kind);
         let is_setup = generate::kinds().all(|name| name != kind);
-        is_setup || if self.only.is_empty() { !is_among(&self.skip) } else { is_among(&self.only) }
+        // A story makes an index of its own.
+        let needs_setup = self.only.is_empty() || !self.only.iter().all(|name| name.starts_with("limit-"));
+        is_setup && needs_setup
+            || !is_setup && if self.only.is_empty() { !is_among(&self.skip) } else { is_among(&self.only) }
     }
 
     fn limits(&self) -> Limits {

@@ -30,6 +30,9 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     }
     let mut settings = flatten("settings", body)?;
     super::versions::check_settings(&request, &settings).await?;
+    if settings.contains_key(Schema::VECTOR_SPACE) {
+        return Err(is_final(Schema::VECTOR_SPACE));
+    }
     if settings.contains_key("number_of_replicas") && request.analysis_rules().await? >= AnalysisRules::V11 {
         note_asked_numbers(&mut settings, request.gateway.copies());
     }

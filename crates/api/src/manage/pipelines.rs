@@ -44,5 +44,8 @@ pub async fn get(mut request: Request<'_>, names: Option<&str>) -> Result<Reply>
 }
 
 pub async fn delete(request: Request<'_>, name: &str) -> Result<Reply> {
+    if name.contains('*') {
+        return Err(Failure::illegal("a pipeline is deleted by its name; a pattern is not supported"));
+    }
     forget(request, &pipeline::stored_id(name), format!("pipeline [{name}] is missing")).await
 }

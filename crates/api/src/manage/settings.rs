@@ -8,7 +8,7 @@ use epochal_dsl::json;
 use epochal_dsl::params::parse_duration;
 use epochal_model::cost::{MAX_DOCUMENT_COST, MAX_NEW_DOCUMENT_COST};
 use epochal_model::{
-    AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, Namesakes, Pattern, Pipeline, Schema, Sharding,
+    AnalysisRules, Analyzers, Error, ErrorKind, Formula, Index, Namesakes, Pattern, Pipeline, Schema, Sharding, Space,
     Tokenizer,
 };
 use epochal_source::Obstacles;
@@ -199,6 +199,14 @@ impl Changes {
                 let pipeline = json::string(&name, value)?;
                 self.keep(name, pipeline.into())?;
             }
+            Schema::VECTOR_SPACE => match Space::NAMES.iter().any(|(own, space)| value == *own && space.has_bounds()) {
+                true => self.keep(name, value)?,
+                false => {
+                    return Err(Failure::illegal(format!(
+                        "[index.{name}] must be [l2], [cosinesimil] or [innerproduct]"
+                    )));
+                }
+            },
             // Every index can have vectors.
             "knn" if value.is_null() || json::as_flag(&value) == Some(true) => self.keep(name, value)?,
             _ if is_in(&["knn"], &name) && json::as_flag(&value) == Some(false) => {}

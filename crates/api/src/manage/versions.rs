@@ -13,8 +13,9 @@ use epochal_model::{Alias, Schema};
 use serde_json::Value as Json;
 
 /// The families of settings that not every supported version has, with the first that does.
-const LATER_SETTINGS: [(&str, ClusterVersion); 4] = [
+const LATER_SETTINGS: [(&str, ClusterVersion); 5] = [
     (ASKED, ClusterVersion::V11),
+    (Schema::VECTOR_SPACE, ClusterVersion::V11),
     ("knn", ClusterVersion::V10),
     (pipeline::DEFAULT_SETTING, ClusterVersion::V10),
     (Schema::DOCUMENT_COST_LIMIT, ClusterVersion::V10),

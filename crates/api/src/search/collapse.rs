@@ -127,7 +127,7 @@ impl Collapse {
             }
         }
         keywords.sort_unstable();
-        queries.extend((!keywords.is_empty()).then_some(Query::Terms(self.field, keywords)));
+        queries.extend((!keywords.is_empty()).then_some(Query::Terms(self.field, keywords.into())));
         queries.extend((!numbers.is_empty()).then_some(Query::Numbers(self.field, numbers)));
         queries
     }

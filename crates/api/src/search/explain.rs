@@ -81,7 +81,7 @@ async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) 
     }
     let search = Plan::new(body, &index.schema, meter_of(reader))?.search;
     let by_id =
-        Search { query: Query::Ids(vec![id.into()]), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };
+        Search { query: Query::Ids([id.into()].into()), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };
     let hits = searcher.search(&by_id).await?.hits;
 
     let mut out = Vec::new();

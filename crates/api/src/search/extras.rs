@@ -74,11 +74,11 @@ pub async fn of_hits(
 /// For each suggested document, all that a hit would show of it, in the same form.
 pub async fn of_completions(searcher: &Searcher<'_>, body: &SearchBody, hits: Vec<Hit>) -> Result<Vec<Vec<u8>>> {
     let found = Found { total: Total::Exactly(0), hits, max_score: None, aggregations: Vec::new() };
-    let documents = searcher.fetch(&found, &body.source).await?;
+    let mut documents = searcher.fetch(&found, &body.source).await?;
     let extras = of_hits(searcher, body, Parts::default(), &found, &documents).await?;
     meter_of(searcher.reader).spend(crate::documents::room_for(&documents))?;
-    let describe = |(mut document, extras): (Document, Vec<u8>)| {
-        epochal_source::hide_source(&searcher.index.schema, &mut document);
+    documents.iter_mut().try_for_each(|it| searcher.reader.show_source(searcher.index, &body.source, it))?;
+    let describe = |(document, extras): (Document, Vec<u8>)| {
         let mut out = Vec::new();
         hits::write_identity(&mut out, body, &document);
         hits::write_source(&mut out, &document);

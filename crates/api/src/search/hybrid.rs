@@ -5,6 +5,7 @@
 //! As a rule they are ordered by nothing else, and then that takes no search.
 
 use super::body::SearchBody;
+use super::narrowing::searches_at_once;
 use super::profile::Searcher;
 use super::rescore::score_of;
 use crate::result_window::result_window;
@@ -18,6 +19,7 @@ use epochal_model::{Bool, Error, Found, Hit, Query, Schema, Search, Seq, SortBy,
 use epochal_search::KnownMatch;
 use futures::future::{try_join, try_join_all};
 use std::collections::BTreeMap;
+use tokio::sync::Semaphore;
 
 /// Several hits may collapse into one, so unless it is told it fuses so many for each place on the page.
 const DEPTH_FOR_A_GROUP: u64 = 10;
@@ -30,12 +32,13 @@ pub struct Fuser {
     depth: usize,
     fusion: Fusion,
     min_score: Option<f32>,
+    has_aggregations: bool,
 }
 
 /// What it comes to at the epoch.
 pub struct Fused {
-    /// The search's query, rewritten for running again.
-    pub union: Query,
+    /// What is aggregated. That is the search's query, rewritten for running again, unless a `min_score` leaves only some candidates.
+    pub counted: Query,
     pub candidates: Query,
     pub total: Total,
     matches: Vec<KnownMatch>,
@@ -52,8 +55,9 @@ pub fn refuse(what: &str) -> Failure {
     Failure::illegal(format!("[hybrid] cannot be used with {what}"))
 }
 
-pub fn union_of(queries: &[Query]) -> Query {
-    Query::Best(queries.to_vec(), 0.0)
+/// As in OpenSearch, its score is the sum of theirs. Only `top_hits` show that.
+pub fn union_of(queries: &[Query], version: ClusterVersion) -> Query {
+    Query::Best(queries.to_vec(), if version >= ClusterVersion::V11 { 1.0 } else { 0.0 })
 }
 
 impl Fuser {
@@ -75,7 +79,6 @@ impl Fuser {
             (body.scrolls_after.is_some() || body.chooses_writes, "a scroll or a write by a query"),
             (body.slice.is_some(), "[slice]"),
             (body.explain, "[explain]"),
-            (body.min_score.is_some() && body.aggregations.is_some(), "both [min_score] and [aggs]"),
             (!body.rescore.is_empty(), "[rescore]"),
             (is_scored && body.among.is_some(), "several indexes"),
             (is_scored && !is_by_score, "a [sort] that does not begin with the best score, if scores are needed"),
@@ -101,14 +104,38 @@ impl Fuser {
         let fusion = body.pipeline.as_deref().or(default.as_ref()).map(|it| Fusion::of(it, meter));
         let fusion = fusion.transpose()?.unwrap_or_default();
         fusion.check(hybrid.queries.len())?;
-        Ok(Some(Fuser { queries: hybrid.queries, depth: depth as usize, fusion, min_score: body.min_score }))
+        Ok(Some(Fuser {
+            queries: hybrid.queries,
+            depth: depth as usize,
+            fusion,
+            min_score: body.min_score,
+            has_aggregations: body.aggregations.is_some(),
+        }))
     }
 
-    /// As in OpenSearch, only the hits that pass the `post_filter` are fused.
+    /// As in OpenSearch, only the hits that pass the `post_filter` are fused. Aggregations take no notice of that.
     pub async fn run(&self, searcher: &Searcher<'_>, post_filter: Option<&Query>, count_up_to: u64) -> Result<Fused> {
-        let queries = try_join_all(self.queries.iter().map(|query| searcher.rewrite(query))).await?;
-        let union = union_of(&queries);
+        let mut fused = self.fuse(searcher, post_filter, count_up_to).await?;
+        if self.min_score.is_some() && self.has_aggregations {
+            fused.counted = match post_filter {
+                Some(_) => Box::pin(self.fuse(searcher, None, 0)).await?.candidates,
+                None => fused.candidates.clone(),
+            };
+        }
+        Ok(fused)
+    }
+
+    async fn fuse(&self, searcher: &Searcher<'_>, post_filter: Option<&Query>, count_up_to: u64) -> Result<Fused> {
+        let version = searcher.reader.cluster_version();
+        let turns = Semaphore::new(searches_at_once(&union_of(&self.queries, version)));
+        let rewrite = async |query| {
+            let _turn = turns.acquire().await;
+            searcher.rewrite(query).await
+        };
+        let queries = try_join_all(Vec::from_iter(self.queries.iter().map(rewrite))).await?;
+        let union = union_of(&queries, version);
         let find = async |query: &Query, size: usize, count_up_to: u64| {
+            let _turn = turns.acquire().await;
             let query = match post_filter {
                 Some(filter) => filtered(query.clone(), filter.clone()),
                 None => query.clone(),
@@ -130,7 +157,7 @@ impl Fuser {
             .charge(MEMORY_FOR_A_CANDIDATE * best.iter().map(|it| it.hits.len()).sum::<usize>())?;
 
         // As in OpenSearch, a match that scores 0 is no hit of its query.
-        let takes_all = searcher.reader.cluster_version() < ClusterVersion::V11;
+        let takes_all = version < ClusterVersion::V11;
         let scored = |hit: &Hit| Some((hit.seq, score_of(hit))).filter(|&(_, score)| score > 0.0 || takes_all);
         let lists = best.iter().map(|found| Vec::from_iter(found.hits.iter().filter_map(scored)));
         let mut scores = self.fusion.fuse(&Vec::from_iter(lists));
@@ -147,7 +174,7 @@ impl Fuser {
         };
         let matches = scores.iter().map(known).collect();
         // The union gives them lists to be driven by.
-        Ok(Fused { candidates: filtered(Query::Versions(scores), union.clone()), union, total, matches })
+        Ok(Fused { candidates: filtered(Query::Versions(scores), union.clone()), counted: union, total, matches })
     }
 }
 

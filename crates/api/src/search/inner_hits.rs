@@ -29,6 +29,8 @@ use std::sync::Arc;
 const MAX_LISTS: usize = 16;
 /// The most that a record takes while it is made and searched, for each byte of its source and view of a value.
 const RECORD_EXPANSION: usize = 64;
+/// A vector is only read, into a float for each two bytes at most.
+const VECTOR_EXPANSION: usize = 2;
 /// Making a record and searching it are each like scanning its source so many times.
 const WORK_FOR_A_BYTE: usize = 64;
 const WORK_IN_A_MILLISECOND: usize = 512 << 10;
@@ -53,10 +55,18 @@ pub async fn write(
         }
     }
     let views = schema.max_views_of_a_value(&vec![true; schema.fields.len()]);
+    let mut vector_fields = Vec::from_iter(schema.fields.iter().filter(|field| field.vector().is_some()));
+    vector_fields.sort_unstable_by_key(|field| &field.path);
     for ((hit, document), out) in hits.iter().zip(documents).zip(outs) {
         let source = document.source.as_deref().unwrap_or_default();
         let scratch = meter.account.part();
-        meter.on(&scratch).spend(RECORD_EXPANSION * views * source.len())?;
+        // A record has nothing of a vector, and those may be nearly all of a source.
+        let locate = || vectors::locate_each(source, &vector_fields);
+        let spans = if vector_fields.is_empty() { Vec::new() } else { in_proportion_to(source.len(), locate)? };
+        let of_vectors: usize = spans.into_iter().flatten().map(|span| span.len()).sum();
+        meter
+            .on(&scratch)
+            .spend(RECORD_EXPANSION * views * (source.len() - of_vectors) + VECTOR_EXPANSION * of_vectors)?;
         let work = WORK_FOR_A_BYTE * views * source.len();
         let (record, locations) = in_proportion_to(work, || locate_nested(schema, document.epoch, source))?;
         // N-grams make more words than were allowed for.

@@ -20,12 +20,21 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 const MAX_SEARCHES: usize = 1024;
 pub const CONCURRENT_SEARCHES: usize = 8;
+/// Fewer run at a time if their queries are larger than this together, since each is compiled to several times as much.
+const MAX_QUERY_BYTES_AT_ONCE: usize = 2 << 20;
+/// A list of hits has its query in its body, in its plan and in the engine.
+const COPIES_IN_A_SEARCH: usize = 3;
 /// The top hits of buckets are first looked for among so many *leaders*, the best of all matches in the same order,
 const LEADERS: usize = 256;
 /// if a bucket is expected to have so many of those for each of its top hits,
 const LEADERS_PER_TOP_HIT: f64 = 3.0;
 /// and the matches are so many that to find them again takes longer than to name the leaders.
 const MIN_MATCHES_FOR_LEADERS: f64 = 1024.0;
+
+/// How many searches for a query may be under way at a time.
+pub fn searches_at_once(query: &Query) -> usize {
+    (MAX_QUERY_BYTES_AT_ONCE / (query.bytes_of_lists() + query.bytes_of_a_copy())).clamp(1, CONCURRENT_SEARCHES)
+}
 
 /// Some of the documents, or some of their nested objects.
 #[derive(Clone, Default)]
@@ -146,8 +155,11 @@ impl<'a> Narrower<'a> {
         outer: Outer,
     ) -> Result<Narrower<'a>> {
         // Each search that is under way has a copy of the query and of some filters.
-        searcher.reader.account().charge(CONCURRENT_SEARCHES * body.bytes)?;
-        let turns = Semaphore::new(CONCURRENT_SEARCHES);
+        let others = outer.parts.named.iter().map(|(_, it)| it).chain(outer.rescorers.iter().map(|it| &it.query));
+        let queries = [query, &outer.query].into_iter().chain(others);
+        let (at_once, copy) = (searches_at_once(query), queries.map(Query::bytes_of_a_copy).sum::<usize>());
+        searcher.reader.account().charge(at_once * body.bytes.max(COPIES_IN_A_SEARCH * copy))?;
+        let turns = Semaphore::new(at_once);
         Ok(Narrower {
             searcher,
             index,

@@ -58,7 +58,7 @@ async fn find_answer(reader: &Reader, body: &SearchBody, resolved: Resolved) -> 
     let is_searched_twice = (post_filter.is_some() || fused.is_some()) && !search.aggregations.is_empty();
     let needs_rewriting = is_searched_twice && fused.is_none();
     let rewritten = if needs_rewriting { Some(Box::pin(searcher.rewrite(&search.query)).await?) } else { None };
-    let query = fused.as_ref().map(|fused| &fused.union).or(rewritten.as_ref()).unwrap_or(&search.query);
+    let query = fused.as_ref().map(|fused| &fused.counted).or(rewritten.as_ref()).unwrap_or(&search.query);
     let for_hits = match &fused {
         Some(fused) => Some(fused.candidates.clone()),
         None => post_filter

@@ -109,7 +109,7 @@ impl<'a> Page<'a> {
             Box::pin(explain::of_hits(searcher, self.query, self.rescorers, &found.hits, &mut extras)).await?;
         }
         if !body.chooses_writes {
-            documents.iter_mut().for_each(|document| epochal_source::hide_source(&index.schema, document));
+            documents.iter_mut().try_for_each(|document| reader.show_source(index, &body.source, document))?;
         }
         let hits = Hits {
             indexes: vec![index.clone()],

@@ -52,7 +52,7 @@ impl Plan {
             body.hybrid().map(|options| Hybrid::compile(schema, options.clone(), meter, &mut parts)).transpose()?;
         let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
         let query = match (&hybrid, &body.query) {
-            (Some(hybrid), _) => union_of(&hybrid.queries),
+            (Some(hybrid), _) => union_of(&hybrid.queries, meter.cluster_version),
             (None, Some(query)) => compile(query.clone())?,
             (None, None) => body.compiled_query.clone().unwrap_or(Query::All),
         };

@@ -4,50 +4,27 @@ use super::profile::Searcher;
 use crate::request::meter_of;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
-use epochal_dsl::meter::Meter;
 use epochal_dsl::render::{Quoted, emit};
 use epochal_dsl::sort::{BEST_FIRST, NEWEST_FIRST};
-use epochal_gateway::Visible;
-use epochal_model::{
-    ColumnId, Document, Error, ErrorKind, Field, FieldId, Found, Hit, Schema, Search, SearchScript, SortBy, SortKey,
-    SourceFilter, Value, number,
-};
+use epochal_gateway::{Reading, Subject, Visible};
+use epochal_model::{Document, Error, ErrorKind, Found, Hit, Search, SortBy, SortKey, SourceFilter, Value, number};
 use epochal_platform::in_proportion_to;
-use epochal_script::{DocValues, Runner};
 use epochal_search::{TopHits, compare_values};
-use epochal_source::{Analysis, Covered};
 use serde_json::Value as Json;
-use std::sync::Arc;
 
 /// As in OpenSearch.
 const MAX_FIELDS: usize = 32;
 /// The most documents that a sort may read, which takes some seconds.
 const MAX_READS: usize = 1_000_000;
 const MAX_PAGE: usize = 32 << 10;
+/// It fetches so many at a time, unless they have more bytes.
 const DOCUMENTS_AT_ONCE: usize = 2 << 10;
+const MAX_FETCHED_BYTES: usize = 16 << 20;
 /// What a document is reckoned to take, in bytes scanned.
 const WORK_FOR_A_DOCUMENT: usize = 4 << 10;
-/// Likewise finding the doc values in a byte of its source.
-const WORK_FOR_A_BYTE: usize = 16;
 /// A task gives way to others after 128 steps, which then is about a millisecond of scripts.
 const COST_OF_A_STEP: u64 = 8 << 10;
 const MAX_STEPS: u64 = 128;
-
-/// Makes one run of a script, on a document of so many bytes. Unless it is brief, it is begun again
-/// off the workers, with the most memory that it may take charged. The inner error is the script's own.
-pub fn run_once<T>(
-    runner: &mut Runner,
-    source_bytes: usize,
-    meter: Meter,
-    mut run: impl FnMut(&mut Runner) -> std::result::Result<T, Error>,
-) -> Result<std::result::Result<T, Error>> {
-    meter.check_time()?;
-    if let Some(outcome) = runner.briefly(&mut run) {
-        return Ok(outcome);
-    }
-    let (scratch, max_cost) = (meter.account.part(), runner.max_cost(source_bytes) as usize);
-    meter.in_turn(max_cost, || meter.on(&scratch).spend(max_cost).map(|()| run(runner)))?
-}
 
 /// Lets other tasks run if this one has worked for long, counting scripts that have cost so much.
 pub async fn give_way_after(cost: u64) {
@@ -56,90 +33,10 @@ pub async fn give_way_after(cost: u64) {
     }
 }
 
-/// One script, with what it takes to find the doc values in a source.
-struct Reading {
-    runner: Runner,
-    /// With only the fields that it can reach, if there are any.
-    schema: Option<Schema>,
-    analysis: Analysis,
-}
-
-/// A document's id, what its client may see of its source, and its doc values.
-struct Fetched<'a> {
-    id: &'a str,
-    visible: &'a Visible,
-    analysis: &'a Analysis,
-    /// The fields that it was written with, and the JSON that has their values.
-    fields: &'a [Field],
-    source: &'a [u8],
-    vector: Vec<f32>,
-}
-
-impl Reading {
-    fn new(script: Arc<SearchScript>, schema: &Schema, meter: Meter) -> std::result::Result<Reading, Error> {
-        let mut ids = Vec::from_iter(
-            script.fields.iter().filter(|field| field.kind.is_some() || field.is_vector.0).map(|field| field.id),
-        );
-        ids.sort_unstable();
-        meter.account.charge(if ids.is_empty() { 0 } else { schema.weight() })?;
-        let schema = (!ids.is_empty()).then(|| schema.with_only(|id| ids.binary_search(&id).is_ok()));
-        Ok(Reading { runner: Runner::new(script)?, schema, analysis: Analysis::default() })
-    }
-
-    /// It takes the doc values from `source`. The inner error is the script's own.
-    fn run<T>(
-        &mut self,
-        (document, visible): (&Document, &Visible),
-        source: &[u8],
-        meter: Meter,
-        run: impl Fn(&mut Runner, &mut Fetched) -> std::result::Result<T, Error>,
-    ) -> Result<std::result::Result<T, Error>> {
-        let mut fields = &[][..];
-        if let Some(schema) = self.schema.as_ref().filter(|_| document.source.is_some()) {
-            let extent = schema.extent_at(document.epoch).unwrap_or(schema.extent());
-            fields = &schema.fields[..extent.fields];
-            meter
-                .in_turn(WORK_FOR_A_BYTE * source.len(), || self.analysis.read_again(schema, extent, source, None))??;
-        }
-        let vector = Vec::new();
-        let mut fetched = Fetched { id: &document.id, visible, analysis: &self.analysis, fields, source, vector };
-        run_once(&mut self.runner, document.bytes(), meter, |runner| run(runner, &mut fetched))
-    }
-}
-
-impl Fetched<'_> {
-    fn cells(&self, column: ColumnId) -> impl Iterator<Item = Covered<'_>> {
-        self.analysis.covered().filter(move |(own, _)| *own == column).map(|(_, cell)| cell)
-    }
-}
-
-impl DocValues for Fetched<'_> {
-    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
-        self.cells(field.column()).for_each(|cell| {
-            if let Covered::Number(number) = cell {
-                each(number)
-            }
-        });
-    }
-
-    fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
-        self.cells(field.column()).for_each(|cell| {
-            if let Covered::Keyword(keyword) = cell {
-                each(keyword)
-            }
-        });
-    }
-
-    fn vector(&mut self, FieldId(place): FieldId) -> Option<&[f32]> {
-        let field = self.fields.get(usize::from(place));
-        self.vector =
-            field.and_then(|field| epochal_source::vectors::find(self.source, field).pop()).unwrap_or_default();
-        Some(&self.vector)
-    }
-
-    fn stored(&self) -> Option<(&str, &[u8])> {
-        Some((self.id, Some(self.visible.source()).filter(|it| !it.is_empty()).unwrap_or(b"{}")))
-    }
+/// A document with what its client may see of it. Its doc values are taken from `source`.
+fn subject<'a>(document: &'a Document, visible: &'a Visible, source: &'a [u8]) -> Subject<'a> {
+    let shown = Some(visible.source()).filter(|it| !it.is_empty()).unwrap_or(b"{}");
+    Subject { source: document.source.as_ref().map(|_| (document.epoch, source)), stored: Some((&document.id, shown)) }
 }
 
 /// Adds the `script_fields` to the JSON of each hit's `fields`. The documents are given whole, and as their client may see them.
@@ -159,14 +56,14 @@ pub async fn add_fields(
         let script = epochal_dsl::script::of_search(options.require("script")?, &["doc"], schema, meter)?;
         let ignores_failure = options.read("ignore_failure", json::flag)?.unwrap_or(false);
         options.finish()?;
-        let mut reading = Reading::new(script, schema, meter)?;
+        let mut reading = Reading::new(script, schema, searcher.reader)?;
         for ((document, visible), shown) in documents.iter().zip(visible).zip(&mut *shown) {
-            give_way_after(reading.runner.cost() + (WORK_FOR_A_BYTE * document.bytes()) as u64).await;
-            let values =
-                match reading.run((document, visible), visible.indexed(), meter, |runner, of| runner.json(of))? {
-                    Err(_) if ignores_failure && !reading.runner.is_exhausted() => continue,
-                    values => values?,
-                };
+            give_way_after(reading.cost()).await;
+            let subject = subject(document, visible, visible.indexed());
+            let values = match reading.run(searcher.reader, subject, |runner, of| runner.json(of))? {
+                Err(_) if ignores_failure && !reading.is_exhausted() => continue,
+                values => values?,
+            };
             meter.spend(2 * (name.len() + values.len()))?;
             let mut out = shown.take().map_or(Vec::new(), String::into_bytes);
             let opening = if out.pop().is_some() { "," } else { "{" };
@@ -199,7 +96,8 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
             filter = SourceFilter::All;
         }
         reads_score |= script.script.reads_score;
-        readings.push(Some((Reading::new(script.script.clone(), &searcher.index.schema, meter)?, script.result)));
+        readings
+            .push(Some((Reading::new(script.script.clone(), &searcher.index.schema, searcher.reader)?, script.result)));
     }
     keys.extend(reads_score.then_some(BEST_FIRST));
 
@@ -212,7 +110,7 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
     let mut next = Search { sort: keys, after, from: 0, size, ..search.clone() };
     let mut found = searcher.search_by_groups(&next).await?;
     let (mut page, mut top, mut reads) = (std::mem::take(&mut found.hits), TopHits::new(sort, depth), 0);
-    let held = meter.account.part();
+    let (held, mut at_once) = (meter.account.part(), DOCUMENTS_AT_ONCE);
     while let Some(last) = page.last() {
         reads += page.len();
         if reads > MAX_READS {
@@ -221,8 +119,18 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
             );
             return Err(ErrorKind::IllegalArgument.because(reason));
         }
-        for hits in page.chunks(DOCUMENTS_AT_ONCE) {
-            let documents = searcher.reader.fetch(searcher.index, hits, &filter).await?;
+        let mut unread = &page[..];
+        while !unread.is_empty() {
+            let hits = &unread[..at_once.min(unread.len())];
+            let fetched = meter.account.part_up_to(if hits.len() > 1 { MAX_FETCHED_BYTES } else { usize::MAX });
+            let documents = match searcher.reader.fetch_for(&fetched, searcher.index, hits, &filter).await {
+                Err(error) if error.kind == ErrorKind::OverBudget && hits.len() > 1 => {
+                    at_once = hits.len().div_ceil(4);
+                    continue;
+                }
+                documents => documents?,
+            };
+            unread = &unread[hits.len()..];
             let visible = searcher.reader.all_visible(searcher.index, &documents)?;
             let complete = |(hit, document): (&Hit, (&Document, &Visible))| {
                 let score = if let (true, Some(Some(Value::Number(it)))) = (reads_score, hit.sort.last()) {
@@ -232,14 +140,13 @@ pub async fn search(searcher: &Searcher<'_>, search: &Search) -> std::result::Re
                 };
                 let (mut values, mut carried) = (hit.sort[..leading].to_vec(), hit.sort[leading + 1..].iter());
                 // Any key may sort by the doc values that its mapping has.
-                let whole = document.0.source.as_deref().unwrap_or_default();
+                let subject = subject(document.0, document.1, document.0.source.as_deref().unwrap_or_default());
                 for reading in &mut readings {
                     values.push(match reading {
-                        Some((reading, result)) => {
-                            let value =
-                                reading.run(document, whole, meter, |runner, of| runner.sort_value(of, score, *result));
-                            Some(value.map_err(Failure::into_error)??)
-                        }
+                        Some((reading, result)) => Some(
+                            reading
+                                .run(searcher.reader, subject, |runner, of| runner.sort_value(of, score, *result))??,
+                        ),
                         None => carried.next().cloned().flatten(),
                     });
                 }

@@ -44,6 +44,9 @@ impl Hybrid {
             }
             filter.iter().try_for_each(|it| compiler.pay_for_copy(it))?;
             if !narrows_first {
+                let mut knns = 0;
+                query.for_each_part(&mut |part| knns += usize::from(matches!(part, Query::Nearest(_))));
+                (0..knns).flat_map(|_| &filter).try_for_each(|it| compiler.pay_for_copy(it))?;
                 query.keep_neighbours_within(&filter);
             }
             Ok(Query::Bool(Bool { must: vec![query], filter: filter.clone(), ..Bool::default() }))

@@ -5,7 +5,11 @@ use super::wanted::{AUTO, Fuzziness, lengths};
 use super::{Compiler, MAX_CLAUSES};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_compat::ClusterVersion;
 use epochal_model::{FieldId, Fuzzy, Query, Symbol};
+
+/// A longer word is more than two edits from every term.
+const MAX_FUZZY_CHARS: usize = 32_768;
 
 impl Compiler<'_> {
     pub(super) fn prefix(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -44,7 +48,7 @@ impl Compiler<'_> {
             Query::Fuzzy(fuzzy) => {
                 let fixed = key.chars().count() + fuzzy.fixed;
                 let word = key + &fuzzy.word;
-                if word.chars().count() > Fuzzy::MAX_CHARS {
+                if word.chars().count() > Fuzzy::MAX_CHARS && self.meter.cluster_version < ClusterVersion::V11 {
                     let reason = format!("[fuzzy] takes {} characters, with the key of [{name}]", Fuzzy::MAX_CHARS);
                     return Err(Failure::against_mapping(reason));
                 }
@@ -59,13 +63,14 @@ impl Compiler<'_> {
         let word = self.normalized(field, word)?;
         let length = word.chars().count();
         let name = &self.schema.field(field).name;
-        if length > Fuzzy::MAX_CHARS {
+        if length > Fuzzy::MAX_CHARS && self.meter.cluster_version < ClusterVersion::V11 {
             let reason = format!("[fuzziness] in [{name}] takes at most {} characters in a word", Fuzzy::MAX_CHARS);
             return Err(Failure::against_mapping(reason));
         }
         let Fuzziness { lengths, swaps, fixed, max_words } = *fuzziness;
         // As in OpenSearch, nothing is near the empty word, or an empty search box would find every short keyword.
         match lengths.iter().filter(|&&least| length >= least.max(1)).count() as u8 {
+            _ if length > MAX_FUZZY_CHARS => Ok(Query::Term(field, word)),
             0 if self.parts.is_for_statistics => {
                 Ok(Query::Fuzzy(Fuzzy { field, word, edits: 0, swaps, fixed: length, max_words }))
             }

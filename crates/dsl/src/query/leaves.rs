@@ -53,7 +53,7 @@ impl Compiler<'_> {
                 self.any_of(values.iter().map(|value| self.equal_to(&name, searched, value)).collect::<Result<_>>()?)?
             }
             Searched::Unmapped => Query::None,
-            Searched::Id => Query::Ids(strings),
+            Searched::Id => Query::Ids(strings.into()),
             Searched::Flat(key) => {
                 // Each of these keywords repeats the key.
                 self.meter.spend(COPIES_OF_A_KEYWORD * strings.len() * name.len())?;
@@ -61,7 +61,7 @@ impl Compiler<'_> {
             }
             Searched::Text(field) | Searched::Keyword(field) => {
                 let values = strings.into_iter().map(|value| self.normalized(field, value));
-                Query::Terms(field, distinct(values.collect::<Result<_>>()?))
+                Query::Terms(field, distinct(values.collect::<Result<_>>()?).into())
             }
             Searched::Number(field, _) => {
                 let ranges = values.iter().filter_map(|value| self.span(field, value).transpose());
@@ -78,44 +78,10 @@ impl Compiler<'_> {
         })
     }
 
-    /// For each count of the terms, a document matches if it has so many and asks for no more.
-    pub(super) fn terms_set(&mut self, name: &str, options: &mut Object) -> Result<Query> {
-        let values = json::array("terms", options.require("terms")?)?;
-        if options.take("minimum_should_match_script").is_some() {
-            return Err(Failure::malformed("[minimum_should_match_script] is not supported; use a [bool] of terms"));
-        }
-        let counter = json::string("minimum_should_match_field", options.require("minimum_should_match_field")?)?;
-        let Searched::Number(counter, FieldKind::Integer | FieldKind::Long) = self.look_up(&counter)? else {
-            return Err(Failure::against_mapping(format!("[terms_set] needs [{counter}] to be mapped as an integer")));
-        };
-        self.add_clauses(values.len().saturating_mul(values.len() + 2))?;
-        let searched = self.look_up(name)?;
-        let terms = values.iter().map(|value| {
-            self.meter.spend(COPIES_OF_A_KEYWORD * values.len() * (name.len() + self.text(name, value)?.len()))?;
-            self.equal_to(name, searched, value)
-        });
-        let terms: Vec<Query> = terms.collect::<Result<_>>()?;
-        let at_least = |count: usize| {
-            let filter = vec![between(counter, i64::MIN..=count as i64)];
-            Query::Bool(Bool { filter, should: terms.clone(), minimum_should_match: count, ..Bool::default() })
-        };
-        if terms.is_empty() {
-            return Ok(NO_CHOICE);
-        }
-        let enough =
-            Bool { should: (1..=terms.len()).map(at_least).collect(), minimum_should_match: 1, ..Bool::default() };
-        Ok(Query::Bool(Bool {
-            should: terms,
-            filter: vec![Query::Bool(enough)],
-            minimum_should_match: 1,
-            ..Bool::default()
-        }))
-    }
-
     pub(super) fn ids(&mut self, options: &mut Object) -> Result<Query> {
         self.require_documents("ids")?;
         let ids = limited("ids", options.read("values", json::strings)?.unwrap_or_default())?;
-        Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids)) })
+        Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids).into()) })
     }
 
     pub(super) fn range(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -214,7 +180,7 @@ impl Compiler<'_> {
         let text = self.text(name, value)?;
         Ok(match searched {
             Searched::Unmapped => Query::None,
-            Searched::Id => Query::Ids(vec![text]),
+            Searched::Id => Query::Ids([text].into()),
             Searched::Flat(key) => self.constant(Query::Term(key.field(), key.term(&text))),
             Searched::Text(field) => Query::Term(field, text),
             Searched::Keyword(field) if self.is_address(field) && text.contains('/') => {
@@ -355,7 +321,7 @@ impl Compiler<'_> {
     }
 }
 
-fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {
+pub(super) fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {
     Query::NumberRange(field, *range.start(), *range.end())
 }
 

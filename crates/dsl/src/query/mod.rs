@@ -16,6 +16,7 @@ mod scripts;
 mod search_box;
 mod simple_query_string;
 mod strings;
+mod terms_set;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -45,8 +46,8 @@ const MAX_EXPANSIONS: usize = 4096;
 const COPIES_OF_A_KEYWORD: usize = 4;
 /// Each takes a search of its own, among the hits of the page.
 const MAX_NAMED: usize = 128;
-/// The most that the copies of a named query take, for each byte of it as JSON.
-const NAMED_EXPANSION: usize = 16;
+/// A clause that is repeated, as a named one or a common filter is, is also in the searches that are made of it.
+const COPIES_OF_A_CLAUSE: usize = 4;
 /// The best of no queries, which matches nothing. It stands in for [`Query::None`] where OpenSearch finds that out too
 /// late to treat it as `match_none`, and so does not drop the `bool` around it. See [`is_match_none`].
 const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
@@ -232,7 +233,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn pay_for_copy(&self, query: &Query) -> Result<()> {
-        self.meter.spend(epochal_compat::measure(|| serde_json::to_vec(query)) * NAMED_EXPANSION)
+        self.meter.spend(COPIES_OF_A_CLAUSE * query.bytes_of_a_copy())
     }
 
     fn boosted(&self, query: Query, boost: f32) -> Query {

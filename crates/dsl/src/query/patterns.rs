@@ -92,7 +92,7 @@ impl Compiler<'_> {
             return Err(Failure::illegal(reason));
         }
         match wildcard.symbols[prefix.chars().count()..] {
-            [] => Ok(Query::Terms(field, vec![prefix])),
+            [] => Ok(Query::Terms(field, [prefix].into())),
             [Symbol::Any] if prefix.is_empty() => Ok(Query::Exists(field)),
             [Symbol::Any] => Ok(Query::beginning_with(field, prefix)),
             _ => self.add_pattern(name, field).map(|()| Query::Wildcard(wildcard)),

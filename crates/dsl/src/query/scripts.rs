@@ -7,7 +7,7 @@ use epochal_model::{BoostMode, Function, FunctionScore, Query, ScoreMode, Script
 use std::sync::Arc;
 
 /// A script counts as so many clauses.
-const CLAUSES_FOR_A_SCRIPT: usize = 32;
+pub(super) const CLAUSES_FOR_A_SCRIPT: usize = 32;
 
 impl Compiler<'_> {
     pub(super) fn script(&mut self, options: &mut Object) -> Result<Query> {
@@ -42,7 +42,7 @@ impl Compiler<'_> {
             .map_or_else(|| self.compile_script(script, ScriptResult::Score).map(Function::Script), Ok)
     }
 
-    fn compile_script(&mut self, script: serde_json::Value, result: ScriptResult) -> Result<Arc<ScriptUse>> {
+    pub(super) fn compile_script(&mut self, script: serde_json::Value, result: ScriptResult) -> Result<Arc<ScriptUse>> {
         self.require_documents("script")?;
         self.add_clauses(CLAUSES_FOR_A_SCRIPT)?;
         let script = crate::script::for_engine(script, result, self.schema, self.meter)?;

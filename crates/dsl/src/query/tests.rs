@@ -84,7 +84,7 @@ fn values_are_read_by_their_fields_type() {
         compiled(json!({"range": {"tags": {"gte": "a", "lt": null}}})),
         Query::TermRange(field("tags"), Bound::Included("a".into()), Bound::Unbounded)
     );
-    assert_eq!(compiled(json!({"terms": {"_id": [2, "1"]}})), Query::Ids(vec!["1".into(), "2".into()]));
+    assert_eq!(compiled(json!({"terms": {"_id": [2, "1"]}})), Query::Ids(["1".into(), "2".into()].into()));
 }
 
 #[test]

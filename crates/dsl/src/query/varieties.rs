@@ -101,7 +101,7 @@ impl Compiler<'_> {
     /// A `prefix` that has been normalized. If it is indexed and `is_weighed`, it scores as a word does.
     pub(super) fn begun_by(&mut self, field: FieldId, prefix: String, is_weighed: bool) -> Result<Query> {
         let asked = self.across_shingles(field, &prefix, |_, id, text, is_whole| {
-            Ok(if is_whole { Query::Terms(id, vec![text.into()]) } else { Query::beginning_with(id, text.into()) })
+            Ok(if is_whole { Query::Terms(id, [text.into()].into()) } else { Query::beginning_with(id, text.into()) })
         })?;
         Ok(self.by_indexed_prefix(field, &prefix, is_weighed, asked))
     }
@@ -167,7 +167,8 @@ impl Compiler<'_> {
             return Ok(Vec::new());
         };
         let bytes = values.iter().map(|it| size_of::<Json>() + it.as_str().map_or(0, str::len)).sum::<usize>();
-        self.meter.spend(super::COPIES_OF_A_KEYWORD * bytes).map(|()| values)
+        // They become the query's list. Each search pays for what it compiles of that.
+        self.meter.spend(bytes).map(|()| values)
     }
 
     fn looked_up(&self, lookup: Lookup) -> Result<Option<LookedUp>> {

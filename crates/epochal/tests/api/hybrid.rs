@@ -130,6 +130,7 @@ fn a_pipeline_is_stored_named_by_default_and_backed_up() {
     }
     assert_eq!(best(&other.client(), "/shop/_search"), "b");
 
+    refused(client.delete("/_search/pipeline/r*"), 400, "illegal_argument_exception", "a pattern");
     client.delete("/_search/pipeline/ranks").ok();
     refused(client.delete("/_search/pipeline/ranks"), 404, "resource_not_found_exception", "[ranks] is missing");
     refused(client.get("/shop/_search?search_pipeline=ranks"), 400, "illegal_argument_exception", "not defined");
@@ -167,4 +168,23 @@ fn what_is_not_supported_is_refused_by_name() {
         let refusal = client.post(path, body).expect(400);
         assert!(refusal.to_string().contains(cause), "{refusal} does not name {cause}");
     }
+}
+
+#[test]
+fn aggregations_beside_a_min_score_count_the_fused_hits_that_reach_it() {
+    let (_server, client) = shop();
+    let kinds = json!({"kinds": {"terms": {"field": "kind"}}});
+    let good = search(&client, json!({"min_score": 0.45, "aggs": kinds}));
+    let buckets = json!([{"key": "desk", "doc_count": 1}, {"key": "lamp", "doc_count": 1}]);
+    assert_eq!((ids(&good), &good["aggregations"]["kinds"]["buckets"]), (vec!["d", "a"], &buckets));
+    let lamps = search(&client, json!({"min_score": 0.45, "aggs": kinds, "post_filter": {"term": {"kind": "lamp"}}}));
+    assert_eq!((ids(&lamps), &lamps["aggregations"]), (vec!["d"], &good["aggregations"]));
+}
+
+#[test]
+fn top_hits_go_by_the_sum_of_the_queries_scores() {
+    let (_server, client) = shop();
+    let answer = search(&client, json!({"aggs": {"best": {"top_hits": {"size": 4}}}}));
+    let scores = hits(&answer["aggregations"]["best"]).iter().map(|hit| hit["_score"].as_f64().unwrap() as f32);
+    assert_eq!(Vec::from_iter(scores), [8.0, 4.5, 1.2, 1.0]);
 }

@@ -53,6 +53,7 @@ mod synonyms;
 mod tasks;
 mod templates;
 mod transport;
+mod vector_scores;
 mod vectors;
 mod writes;
 

@@ -23,14 +23,24 @@ pub(super) async fn empty_cells(gateway: &Gateway, of: Tended, cells: &[Cell], b
     let lanes = (1 + backlog / gateway.0.host.limit(VECTORS_FOR_A_LANE as usize) as u64).min(MAX_LANES);
     let lane = async |lane: u64| {
         let slots = (256 * lane / lanes) as u8..=(256 * (lane + 1) / lanes - 1) as u8;
-        let mut pace = DiskPace::default();
+        let (mut pace, mut max_documents, mut refusal) = (DiskPace::default(), usize::MAX, None);
         for cells in cells.chunks(CELLS_AT_ONCE) {
             let mut below = Some(Seq::MAX);
             while let Some(from) = below {
-                below = refile_some(gateway, of, (cells, slots.clone(), from), &mut pace).await?;
+                let Batch { writes, next } =
+                    next_batch(gateway, of, (cells, slots.clone(), from), max_documents, &mut pace).await?;
+                let documents = writes.len();
+                match reissue(gateway, writes).await {
+                    // A batch that is too large gets smaller. A document that is so by itself must not hold up the others.
+                    Err(error) if error.kind == ErrorKind::OverBudget && documents > 1 => max_documents = documents / 2,
+                    Err(error) if error.kind == ErrorKind::OverBudget => (below, refusal) = (next, Some(error)),
+                    outcome => (below, max_documents) = outcome.map(|()| (next, 2 * documents.max(1)))?,
+                }
             }
+            // The last batch of some cells says nothing of how large the next may be.
+            max_documents = usize::MAX;
         }
-        Ok(())
+        refusal.map_or(Ok(()), Err)
     };
     join_all(Vec::from_iter((0..lanes).map(lane))).await.into_iter().collect()
 }
@@ -38,18 +48,28 @@ pub(super) async fn empty_cells(gateway: &Gateway, of: Tended, cells: &[Cell], b
 /// The vectors of some cells, in the documents of some slots, whose versions are below a seq.
 type Members<'a> = (&'a [Cell], RangeInclusive<u8>, Seq);
 
-/// Takes the newest, and gives the seq below which there may be more.
-async fn refile_some(
+/// The reissues of some documents, and the seq below which there may be more.
+struct Batch {
+    writes: Vec<Write>,
+    next: Option<Seq>,
+}
+
+/// Takes the newest.
+async fn next_batch(
     gateway: &Gateway,
     of: Tended,
     members: Members<'_>,
+    max_documents: usize,
     pace: &mut DiskPace,
-) -> Result<Option<Seq>, Error> {
+) -> Result<Batch, Error> {
     let partitions = gateway.0.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions().count);
-    let wanted = (BATCH_FOR_A_PARTITION * usize::from(partitions)).min(of.documents_at_once());
+    let wanted = (BATCH_FOR_A_PARTITION * usize::from(partitions)).min(of.vectors_at_once()).min(max_documents);
     let no_room = || ErrorKind::DisksFull.because("the disks have no room to spare");
     let batch = pace.allow(gateway, wanted).await.ok_or_else(no_room)?;
-    let (writes, next) = gateway.read(Tended::FRESH, |reader| prepare(reader, of, members.clone(), batch)).await?.value;
+    Ok(gateway.read(Tended::FRESH, |reader| prepare(reader, of, members.clone(), batch)).await?.value)
+}
+
+async fn reissue(gateway: &Gateway, writes: Vec<Write>) -> Result<(), Error> {
     if !writes.is_empty() {
         let outcomes = gateway.reissue(writes, TIMEOUT).await?;
         // A document may have been deleted since.
@@ -59,21 +79,17 @@ async fn refile_some(
             outcomes.into_iter().try_for_each(|outcome| outcome.result.map(drop))?;
         }
     }
-    Ok(next)
+    Ok(())
 }
 
-async fn prepare(
-    reader: Reader,
-    of: Tended,
-    (cells, slots, below): Members<'_>,
-    batch: usize,
-) -> Result<(Vec<Write>, Option<Seq>), Error> {
+async fn prepare(reader: Reader, of: Tended, (cells, slots, below): Members<'_>, batch: usize) -> Result<Batch, Error> {
     let index = of.index_in(&reader)?;
     let edition = reader.edition(&index, of.field).await?;
     let hits = reader.members(&index, of.field, (cells, slots), below, batch).await?;
-    let (documents, vectors) =
-        try_join(reader.fetch(&index, &hits, &SourceFilter::Nothing), reader.vectors_of(&index, &hits, of.field))
-            .await?;
+    let vectors = reader.vectors_of(&index, &hits, of.field, of.vectors_at_once() * of.dimension);
+    let (documents, vectors) = try_join(reader.fetch(&index, &hits, &SourceFilter::Nothing), vectors).await?;
+    let has_more = vectors.len() < hits.len() || hits.len() == batch;
+    let next = hits[..vectors.len()].last().filter(|_| has_more).map(|last| last.seq);
     let reissue = |(document, vectors): (epochal_model::Document, Vec<f32>)| {
         let mut write = Write { expect: Expect::Same(index.id), ..Write::reissue(&index.name, document.id) };
         let each = edition.file(of.field, of.space, vectors.chunks(of.dimension));
@@ -83,5 +99,5 @@ async fn prepare(
     };
     let work = WORK_FOR_A_DIMENSION * vectors.iter().map(Vec::len).sum::<usize>();
     let writes = in_proportion_to(work, || documents.into_iter().zip(vectors).map(reissue).collect());
-    Ok((writes, hits.get(batch - 1).map(|last| last.seq)))
+    Ok(Batch { writes, next })
 }

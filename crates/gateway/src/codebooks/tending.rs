@@ -23,6 +23,8 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 /// A field that needs nothing is looked at again after so long, or after so many times as long as the look took.
 const IDLE: Duration = Duration::from_millis(500);
 const REST_FOR_A_LOOK: u32 = 50;
+/// So many fields of an index are looked at before the next index has its turn, so that one with thousands holds up no other.
+const FIELDS_IN_A_TURN: usize = 32;
 /// In epochs, which is some seconds at the least. A write that takes longer has its vectors moved once more.
 const LEASE: usize = 2048;
 /// A simulation shrinks the lease and the cells no further.
@@ -31,9 +33,11 @@ const SMALLEST_CELL: usize = 6;
 /// A sample takes at most one part in so many of the gateway's memory.
 const PARTS_OF_MEMORY: usize = 64;
 
-/// The vectors that are fetched at once have about so many values, if nested objects have so many vectors.
+/// The vectors that are fetched at once have at most so many values. Each counts as so many more, for its filing and its posting.
 const VALUES_AT_ONCE: usize = 1 << 20;
-const USUAL_NESTED_VECTORS: usize = 32;
+const VALUES_BESIDE_A_VECTOR: usize = 64;
+/// The operator is told of a field whose rounds have failed for so long.
+const LONG_FAILURE: Duration = Duration::from_secs(60);
 
 /// A field of vectors.
 #[derive(Clone, Copy)]
@@ -56,9 +60,9 @@ impl Tended {
         })
     }
 
-    /// How many to fetch the vectors of.
-    pub fn documents_at_once(&self) -> usize {
-        (VALUES_AT_ONCE / self.dimension / if self.is_nested { USUAL_NESTED_VECTORS } else { 1 }).max(1)
+    /// How many to fetch at a time, unless one document has more.
+    pub fn vectors_at_once(&self) -> usize {
+        VALUES_AT_ONCE / (self.dimension + VALUES_BESIDE_A_VECTOR)
     }
 
     /// Those of the vectors that no region has taken.
@@ -167,35 +171,59 @@ impl Reader {
 struct Last {
     /// The epoch at which it needed nothing, if there was one.
     idle_at: Option<Epoch>,
-    has_failed: bool,
+    /// Since when its rounds have failed, or since the operator was last told so.
+    failing_since: Option<Instant>,
     next: Instant,
 }
 
 pub(crate) async fn run(gateway: &Gateway) {
-    let mut lasts = BTreeMap::<(IndexId, FieldId), Last>::new();
+    let mut lasts = BTreeMap::<IndexId, BTreeMap<FieldId, Last>>::new();
+    let mut is_behind = false;
     loop {
-        if lasts.values().all(|last| last.next > Instant::now()) {
+        if !is_behind && lasts.values().flat_map(BTreeMap::values).all(|last| last.next > Instant::now()) {
             sleep(IDLE).await;
         }
-        let (Some(view), earlier) = (gateway.0.watermarks.last_view(), std::mem::take(&mut lasts)) else { continue };
-        for of in Vec::from_iter(view.catalog.current().flat_map(|index| Tended::all_of(index))) {
-            let (key, began) = ((of.index, of.field), Instant::now());
-            let last = match earlier.get(&key).copied() {
-                Some(last) if last.next > began => last,
-                Some(last) if last.idle_at >= Some(view.epoch) => Last { next: began + IDLE, ..last },
-                last => match Box::pin(round(gateway, of, last.is_some_and(|it| it.has_failed))).await {
-                    Ok(None) => Last { idle_at: None, has_failed: false, next: began },
-                    Ok(idle_at) => {
-                        let rest = (REST_FOR_A_LOOK * began.elapsed()).clamp(IDLE, TIMEOUT);
-                        Last { idle_at, has_failed: false, next: Instant::now() + rest }
-                    }
-                    Err(error) => {
-                        tracing::debug!("the codebook of index number {} is left as it is: {error}", of.index.0);
-                        Last { idle_at: None, has_failed: true, next: Instant::now() + IDLE }
-                    }
-                },
-            };
-            lasts.insert(key, last);
+        is_behind = false;
+        let (Some(view), mut earlier) = (gateway.0.watermarks.last_view(), std::mem::take(&mut lasts)) else {
+            continue;
+        };
+        for index in view.catalog.current() {
+            let (mut own, now) = (earlier.remove(&index.id).unwrap_or_default(), Instant::now());
+            // One that is not tended would always seem due.
+            own.retain(|field, _| usize::from(field.0) < index.schema.fields.len());
+            own.values_mut()
+                .filter(|it| it.next <= now && it.idle_at >= Some(view.epoch))
+                .for_each(|it| it.next = now + IDLE);
+            let next = |of: &Tended| own.get(&of.field).map(|last| last.next);
+            let mut due = Vec::from_iter(Tended::all_of(index).filter(|of| next(of) <= Some(now)));
+            due.sort_by_key(next);
+            is_behind |= due.len() > FIELDS_IN_A_TURN;
+            for of in due.into_iter().take(FIELDS_IN_A_TURN) {
+                let last = look_at(gateway, of, own.get(&of.field).and_then(|last| last.failing_since)).await;
+                own.insert(of.field, last);
+            }
+            lasts.insert(index.id, own);
+        }
+    }
+}
+
+/// Makes a round, and decides when the next is due.
+async fn look_at(gateway: &Gateway, of: Tended, failing_since: Option<Instant>) -> Last {
+    let began = Instant::now();
+    match Box::pin(round(gateway, of, failing_since.is_some())).await {
+        Ok(None) => Last { idle_at: None, failing_since: None, next: began },
+        Ok(idle_at) => {
+            let rest = (REST_FOR_A_LOOK * began.elapsed()).clamp(IDLE, TIMEOUT);
+            Last { idle_at, failing_since: None, next: Instant::now() + rest }
+        }
+        Err(error) => {
+            tracing::debug!("the codebook of index number {} is left as it is: {error}", of.index.0);
+            let mut since = failing_since.unwrap_or(began);
+            if since.elapsed() > LONG_FAILURE {
+                tracing::warn!("the vectors of index number {} cannot be refiled: {error}", of.index.0);
+                since = Instant::now();
+            }
+            Last { idle_at: None, failing_since: Some(since), next: Instant::now() + IDLE }
         }
     }
 }
@@ -230,7 +258,9 @@ async fn round(gateway: &Gateway, of: Tended, has_failed: bool) -> Result<Option
             return Ok(Some(*epoch));
         }
     }
-    if !leaving.is_empty() {
+    // A document with many vectors has some in every region, and each reissue moves them all. So all that are due are retired first.
+    let trains_more = of.is_nested && next.is_some() && due.len() > 1;
+    if !leaving.is_empty() && !trains_more {
         empty_cells(gateway, of, &leaving, survey.backlog()).await?;
     }
     let is_busy = !due.is_empty() || survey.backlog() > policy.cell_size.into();
@@ -257,9 +287,12 @@ async fn train(
         let mut hits =
             reader.members(&index, of.field, (cells, slots.clone()), Seq::MAX, training.max_sample()).await?;
         hits.sort_by_key(|hit| Index::hash_of(&hit.seq.to_le_bytes(), |_| false));
-        let mut sample = Vec::new();
-        for hits in hits.chunks(of.documents_at_once()) {
-            for vectors in reader.vectors_of(&index, hits, of.field).await? {
+        let (mut sample, mut unread, mut at_once) = (Vec::new(), &hits[..], of.vectors_at_once());
+        while !unread.is_empty() {
+            let hits = &unread[..at_once.min(unread.len())];
+            let each = reader.vectors_of(&index, hits, of.field, of.vectors_at_once() * of.dimension).await?;
+            (unread, at_once) = (&unread[each.len()..], of.vectors_at_once().min(2 * each.len()));
+            for vectors in each {
                 // The document's other vectors may belong anywhere.
                 let cell_of = |point: &Point| survey.edition.codebook.file(of.space, point, &[]).0;
                 let points = vectors

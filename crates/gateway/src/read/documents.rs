@@ -74,7 +74,8 @@ impl Reader {
         Ok(found)
     }
 
-    pub(super) fn fetch_for<'a>(
+    /// Like [`fetch`](Self::fetch), for documents that are dropped before the read ends. They are charged to a part of its account.
+    pub fn fetch_for<'a>(
         &'a self,
         account: &'a Account,
         index: &'a Index,

@@ -1,11 +1,13 @@
 //! How the `search` crate, which does no I/O, reaches the groups of one index.
 
+use super::scripts::Scoring;
 use super::{Attempt, Reader};
 use crate::read::metering::Replies;
 use bytes::Bytes;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_model::{
-    Account, Epoch, Error, ErrorKind, FieldId, GroupId, Hit, Index, Query, Search, SourceFilter, Target, Term,
+    Account, Epoch, Error, ErrorKind, FieldId, GroupId, Hit, Index, Query, Search, SearchScript, SourceFilter, Target,
+    Term,
 };
 use epochal_routes::messages::{Insistence, Origin, RunStep, StepReply};
 use epochal_routes::{Hedge, Phase};
@@ -133,14 +135,19 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.compare_vectors(self.index, hits, target).await
     }
 
-    async fn vectors(&self, hits: &[Hit], field: FieldId) -> Result<Vec<Option<Bytes>>, Error> {
-        self.reader.fetch_vectors(self.index, hits, field).await
+    async fn run_script(
+        &self,
+        script: &Arc<SearchScript>,
+        (hits, scores): (&[Hit], &[f64]),
+        passes_over_failures: bool,
+    ) -> Result<Vec<Option<f64>>, Error> {
+        Scoring { reader: self.reader, index: self.index, script, passes_over_failures }.run(hits, scores).await
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String], max_bytes: usize) -> Result<Vec<(Epoch, Bytes)>, Error> {
         let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
         // From here on, the search is charged for them.
-        let part = self.reader.account().part();
+        let part = self.reader.account().part_up_to(max_bytes);
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
         Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
     }

@@ -15,6 +15,7 @@ mod metering;
 mod origin;
 pub mod overdue;
 pub mod renewal;
+pub mod scripts;
 mod searches;
 pub(crate) mod sight;
 pub mod timeline;

@@ -146,7 +146,7 @@ impl Reader {
     /// Those of some ids whose documents its key may see.
     pub(super) async fn visible_among(&self, index: &Index, ids: &[String]) -> Result<BTreeSet<String>, Error> {
         let (query, sort) = (
-            Query::Ids(Vec::from_iter(BTreeSet::from_iter(ids.iter().cloned()))),
+            Query::Ids(Arc::from_iter(BTreeSet::from_iter(ids.iter().cloned()))),
             vec![SortKey::new(SortBy::SeqNo, true)],
         );
         let search =

@@ -10,7 +10,7 @@ use epochal_platform::rpc::Request;
 use epochal_routes::messages::{CompareVectors, FetchVectors, LivingVersions, Refusal};
 use epochal_routes::{Hedge, Phase};
 use futures::future::try_join_all;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// One request has a partition read at most so many vectors. That takes about a millisecond.
@@ -72,11 +72,31 @@ impl Reader {
         Ok(found?.hits)
     }
 
-    /// Those that each of some members of cells has, one after another.
-    pub(crate) async fn vectors_of(&self, index: &Index, hits: &[Hit], field: FieldId) -> Result<Vec<Vec<f32>>, Error> {
-        let floats = |stored: Option<Bytes>| Some(epochal_vectors::floats(&stored?).collect());
-        let vectors: Option<_> = self.fetch_vectors(index, hits, field).await?.into_iter().map(floats).collect();
-        vectors.ok_or_else(|| ErrorKind::Unavailable.because("a posting has no vector"))
+    /// Those that each of the first of some members of cells has, one after another. It takes at least one member, and otherwise
+    /// only as many as have so many values.
+    pub(crate) async fn vectors_of(
+        &self,
+        index: &Index,
+        hits: &[Hit],
+        field: FieldId,
+        max_values: usize,
+    ) -> Result<Vec<Vec<f32>>, Error> {
+        let (max_bytes, fetched) = (max_values * size_of::<f32>(), AtomicUsize::new(0));
+        let wants_more = |some: &[Option<Bytes>]| {
+            let bytes = some.iter().flatten().map(Bytes::len).sum();
+            fetched.fetch_add(bytes, Relaxed) + bytes < max_bytes
+        };
+        let stored = self.ask_for_vectors(index, hits, |versions| FetchVectors(versions, field), wants_more).await?;
+        let (mut vectors, mut values) = (Vec::<Vec<f32>>::new(), 0);
+        for stored in stored {
+            let stored = stored.ok_or_else(|| ErrorKind::Unavailable.because("a posting has no vector"))?;
+            values += stored.len() / size_of::<f32>();
+            if values > max_values && !vectors.is_empty() {
+                break;
+            }
+            vectors.push(epochal_vectors::floats(&stored).collect());
+        }
+        Ok(vectors)
     }
 
     pub(super) async fn compare_vectors(
@@ -85,7 +105,7 @@ impl Reader {
         hits: &[Hit],
         target: &Arc<Target>,
     ) -> Result<Vec<Option<f64>>, Error> {
-        self.ask_for_vectors(index, hits, |versions| CompareVectors(versions, target.clone())).await
+        self.ask_for_vectors(index, hits, |versions| CompareVectors(versions, target.clone()), |_| true).await
     }
 
     pub(super) async fn fetch_vectors(
@@ -94,17 +114,20 @@ impl Reader {
         hits: &[Hit],
         field: FieldId,
     ) -> Result<Vec<Option<Bytes>>, Error> {
-        self.ask_for_vectors(index, hits, |versions| FetchVectors(versions, field)).await
+        self.ask_for_vectors(index, hits, |versions| FetchVectors(versions, field), |_| true).await
     }
 
+    /// A partition is asked no further once `wants_more` has had enough of the replies. Only the first hits are then told of.
     async fn ask_for_vectors<T: Clone, R: Request<Reply = Result<Vec<Option<T>>, Refusal>>>(
         &self,
         index: &Index,
         hits: &[Hit],
         request: impl Fn(LivingVersions) -> R,
+        wants_more: impl Fn(&[Option<T>]) -> bool,
     ) -> Result<Vec<Option<T>>, Error> {
         self.attempt.in_wave.lock().take();
         let (at_once, partitions, request) = (self.gateway.host.limit(MAX_VECTORS), self.partitions()?, &request);
+        let wants_more = &wants_more;
         let mut shares = BTreeMap::<PartitionId, Vec<usize>>::new();
         for (place, hit) in hits.iter().enumerate() {
             shares.entry(partitions.partition_of(hit.slot)).or_default().push(place);
@@ -120,13 +143,17 @@ impl Reader {
                 if !fitting.contains(&some.len()) {
                     return Err(ErrorKind::Unavailable.because("a partition has not told of each vector"));
                 }
+                let goes_on = wants_more(&some);
                 found.extend(some);
+                if !goes_on {
+                    break;
+                }
             }
             Ok(places.into_iter().zip(found))
         });
         let asked = self.attempt.timeline.during(Phase::Fetch, try_join_all(Vec::from_iter(asked)));
         let mut all = vec![None; hits.len()];
-        asked.await?.into_iter().flatten().for_each(|(place, found)| all[place] = found);
-        Ok(all)
+        asked.await?.into_iter().flatten().for_each(|(place, found)| all[place] = Some(found));
+        Ok(all.into_iter().map_while(|found| found).collect())
     }
 }

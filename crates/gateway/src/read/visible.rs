@@ -10,7 +10,7 @@
 use super::Reader;
 use bytes::Bytes;
 use epochal_model::{Document, Error, ErrorKind, Field, FieldId, Index, SourceFilter, Variety};
-use epochal_source::fields_left_out;
+use epochal_source::{Projection, fields_left_out};
 use std::sync::Arc;
 
 /// The JSON from which each part of an answer may be made.
@@ -96,7 +96,27 @@ impl Reader {
         Ok(Visible { indexed: if self.has_limited_key() { source.clone() } else { whole }, source })
     }
 
-    /// The same for each of some documents.
+    /// Leaves of a document, which was fetched through a request's filter, the `_source` that its client is shown.
+    pub fn show_source(&self, index: &Index, asked: &SourceFilter, document: &mut Document) -> Result<(), Error> {
+        let own = &index.schema.options.0.source;
+        if *own == SourceFilter::All {
+            return Ok(());
+        } else if self.deadline().has_passed() {
+            return Err(Error::timed_out());
+        }
+        epochal_platform::in_proportion_to(document.bytes() * (own.scans() + asked.scans()), || {
+            epochal_source::hide_source(&index.schema, document);
+            // The filter may have kept an object only for what was hidden in it, and that would tell of its keys.
+            if let (Some(source), SourceFilter::Paths { .. }) = (&mut document.source, asked) {
+                let mut shown = Vec::new();
+                Projection::new(asked).apply(source, &mut shown);
+                *source = shown.into();
+            }
+        });
+        Ok(())
+    }
+
+    /// [`Reader::visible`] for each of some documents.
     pub fn all_visible(&self, index: &Index, documents: &[Document]) -> Result<Vec<Visible>, Error> {
         let each = || documents.iter().map(|document| self.visible(index, document)).collect();
         match &index.schema.options.0.source {

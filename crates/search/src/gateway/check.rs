@@ -28,6 +28,9 @@ pub const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
 pub const COMPARISONS_FOR_A_BYTE: usize = 8;
 /// A version that passes stays in the query, and is copied into the steps that are under way.
 const MEMORY_FOR_A_MATCH: usize = 256;
+/// A trial is given up if its documents have more than so many bytes each, and so many together.
+const TRIED_BYTES_FOR_A_DOCUMENT: usize = 4 << 10;
+const MIN_TRIED_BYTES: usize = 1 << 20;
 /// So many of a wide range's words are looked up, for a count that they may settle by themselves.
 const SAMPLED_WORDS: usize = 256;
 
@@ -84,7 +87,7 @@ impl Check {
         let Test::Range(from, to) = &self.test else { return Ok(Query::None) };
         let range = TermRange::new(self.field, from, to).or_former();
         let sampled = SAMPLED_WORDS.min(searcher.groups.limits().expanded_terms as usize);
-        Ok(Query::Terms(self.field, searcher.first_words_in(&range, sampled, |_| true).await?))
+        Ok(Query::Terms(self.field, searcher.first_words_in(&range, sampled, |_| true).await?.into()))
     }
 
     /// A query for the documents that pass, of those that match the `context`. `None` if over `max` would have to be read.
@@ -108,7 +111,7 @@ impl Check {
             candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
             if is_last && candidates.len() <= max {
                 let mut passing =
-                    read(searcher, std::slice::from_ref(self), &candidates, searcher.groups.account()).await?;
+                    read(searcher, std::slice::from_ref(self), (&candidates, false), searcher.groups.account()).await?;
                 return Ok(Some(self.passed_by(passing.remove(0))));
             }
             search.size = CANDIDATES_IN_A_PAGE;
@@ -172,11 +175,11 @@ impl Check {
 }
 
 /// For each check, those of some hits that pass, with their scores. They are charged to the account. Each document is
-/// fetched once for all.
+/// fetched once for all. If they are only read on trial, long ones are over its budget.
 pub(super) async fn read(
     searcher: &Searcher<'_, impl Groups>,
     checks: &[Check],
-    hits: &[Hit],
+    (hits, is_trial): (&[Hit], bool),
     account: &Account,
 ) -> Result<Vec<Vec<(Seq, f32)>>, Error> {
     let schema = &searcher.index.schema;
@@ -185,7 +188,7 @@ pub(super) async fn read(
     paths.sort_unstable();
     paths.dedup();
     let reads = hits.chunks(DOCUMENTS_AT_ONCE).filter(|_| !paths.is_empty());
-    let reads: Vec<_> = reads.map(|hits| read_some(searcher, checks, &paths, hits, account)).collect();
+    let reads: Vec<_> = reads.map(|hits| read_some(searcher, checks, &paths, (hits, is_trial), account)).collect();
     let (mut reads, mut passing) = (stream::iter(reads).buffered(READS_AT_ONCE), vec![Vec::new(); checks.len()]);
     while let Some(some) = reads.try_next().await? {
         passing.iter_mut().zip(some).for_each(|(all, more)| all.extend(more));
@@ -197,11 +200,12 @@ async fn read_some(
     searcher: &Searcher<'_, impl Groups>,
     checks: &[Check],
     paths: &[String],
-    hits: &[Hit],
+    (hits, is_trial): (&[Hit], bool),
     for_matches: &Account,
 ) -> Result<Vec<Vec<(Seq, f32)>>, Error> {
     let (groups, schema) = (searcher.groups, &searcher.index.schema);
-    let sources = groups.sources(hits, paths).await?;
+    let max_bytes = if is_trial { MIN_TRIED_BYTES.max(TRIED_BYTES_FOR_A_DOCUMENT * hits.len()) } else { usize::MAX };
+    let sources = groups.sources(hits, paths, max_bytes).await?;
     let account = groups.account().part();
     let sizes = || sources.iter().map(|(_, source)| source.len());
     account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;

@@ -449,7 +449,8 @@ impl Compiler<'_> {
         while let Some(query) = left.pop() {
             match query {
                 Query::Term(id, value) => values.entry(*id).or_default().push(value),
-                Query::Terms(id, more) | Query::Weighed(id, more, _) => values.entry(*id).or_default().extend(more),
+                Query::Terms(id, more) => values.entry(*id).or_default().extend(&more[..]),
+                Query::Weighed(id, more, _) => values.entry(*id).or_default().extend(more),
                 Query::Boost(inner, _) if matches!(**inner, Query::Weighed(..)) => left.push(inner),
                 Query::Bool(Bool { should, minimum_should_match: 1, must, filter, must_not })
                     if must.is_empty() && filter.is_empty() && must_not.is_empty() =>

@@ -51,7 +51,8 @@ impl<G: Groups> Searcher<'_, G> {
         let narrowed = async move {
             let Some(chosen) = self.lists_for_facets(search).await? else { return Ok(None) };
             Shortcut::FacetsInTheirFilters.note();
-            let should = chosen.into_iter().map(|(field, keywords)| Query::Terms(field, keywords.to_vec())).collect();
+            let should =
+                chosen.into_iter().map(|(field, keywords)| Query::Terms(field, keywords.to_vec().into())).collect();
             let query = Bool { filter: vec![search.query.clone()], should, minimum_should_match: 1, ..Bool::default() };
             let counts = Search { query: Query::Bool(query), size: 0, ..search.clone() };
             let counted = self.run(&counts, 0..Seq::MAX).await?;

@@ -188,7 +188,7 @@ fn by_prefixes(phrase: &PhrasePrefix, finished: &[Stretch], prefixes: FieldId, w
     let scored = firsts(&finished[0]).into_iter().map(|shingle| Query::Weighed(phrase.field, vec![shingle], once));
     // A prefix tells only of the beginning of a long shingle.
     let mut filter =
-        Vec::from_iter(finished[1..].iter().map(|it| Query::Terms(phrase.field, Vec::from_iter(firsts(it)))));
+        Vec::from_iter(finished[1..].iter().map(|it| Query::Terms(phrase.field, firsts(it).into_iter().collect())));
     filter.push(in_prefixes(phrase, prefixes));
     Some(Query::Bool(Bool { must: vec![Query::Best(scored.collect(), 0.0)], filter, ..Bool::default() }))
 }

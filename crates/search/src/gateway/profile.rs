@@ -5,7 +5,7 @@ use crate::Limits;
 use crate::step::{Answer, Reply, Step};
 use bytes::Bytes;
 use epochal_model::{Account, Epoch, Error, GroupId, Hit, Index, Term};
-use epochal_model::{FieldId, Target};
+use epochal_model::{FieldId, SearchScript, Target};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -82,14 +82,19 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.closeness(hits, target).await
     }
 
-    async fn vectors(&self, hits: &[Hit], field: FieldId) -> Result<Vec<Option<Bytes>>, Error> {
-        self.profile.lock().documents_checked += hits.len() as u64;
-        self.groups.vectors(hits, field).await
+    async fn run_script(
+        &self,
+        script: &Arc<SearchScript>,
+        hits: (&[Hit], &[f64]),
+        passes_over_failures: bool,
+    ) -> Result<Vec<Option<f64>>, Error> {
+        self.profile.lock().documents_checked += hits.0.len() as u64;
+        self.groups.run_script(script, hits, passes_over_failures).await
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String], max_bytes: usize) -> Result<Vec<(Epoch, Bytes)>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
-        self.groups.sources(hits, paths).await
+        self.groups.sources(hits, paths, max_bytes).await
     }
 
     fn account(&self) -> &Account {

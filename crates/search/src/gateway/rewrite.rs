@@ -172,7 +172,7 @@ impl<G: Groups> Searcher<'_, G> {
         let Query::TermRange(id, Bound::Included(prefix), _) = range else { return None };
         let (prefixes, lengths) = self.index.schema.word_prefixes(field(self.index, *id).ok()?)?;
         (*range == Query::beginning_with(*id, prefix.clone())).then_some(())?;
-        let head = Query::Terms(prefixes, vec![prefix.chars().take(*lengths.end()).collect()]);
+        let head = Query::Terms(prefixes, [prefix.chars().take(*lengths.end()).collect()].into());
         match prefix.chars().count() {
             length if lengths.contains(&length) => Some(head),
             length
@@ -236,7 +236,7 @@ impl<G: Groups> Searcher<'_, G> {
                 }
                 Query::Wildcard(wildcard) => match self.survey(wildcard.field, query).await? {
                     Some(surveyed) => surveyed,
-                    None => Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?),
+                    None => Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?.into()),
                 },
                 Query::Blended(words, others) => self.blend(words, *others).await?,
                 Query::Nested(nested) => self.rewrite_nested(nested, setting.is_scored).await?,
@@ -334,7 +334,7 @@ impl<G: Groups> Searcher<'_, G> {
         let range = if setting.defers { range.or_former() } else { range };
         let in_a_step = self.groups.limits().expanded_terms as usize;
         match self.words_up_to(&range, (MAX_STEPS_OF_TERMS * in_a_step).min(MAX_TERMS)).await? {
-            Some(words) => Ok(Query::Terms(id, words)),
+            Some(words) => Ok(Query::Terms(id, words.into())),
             None => self.check_or_defer(&Query::TermRange(id, from.clone(), to.clone()), setting).await,
         }
     }
@@ -374,7 +374,7 @@ impl<G: Groups> Searcher<'_, G> {
         }
         if let [words] = &places[..] {
             if words.len() > MAX_CLAUSES_OF_A_PREFIX {
-                return Ok(Query::Terms(id, words.clone()));
+                return Ok(Query::Terms(id, words.clone().into()));
             }
             let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
             return Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }));

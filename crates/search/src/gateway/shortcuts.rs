@@ -7,7 +7,12 @@ use super::compile::Compiled;
 use crate::condition::{Condition, ListId};
 use crate::order;
 use crate::score::Score;
-use epochal_model::{Function, Search};
+use epochal_model::{Error, ErrorKind, Function, Search};
+
+/// What a shortcut has come to. One that lacks memory declines, so that it refuses nothing which the plain plan answers.
+pub(super) fn if_it_fits<T>(outcome: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    outcome.or_else(|error| if error.kind == ErrorKind::OverBudget { Ok(None) } else { Err(error) })
+}
 
 impl Compiled {
     /// Whether a pass may take a document to lack a word that it has, as long as another pass knows all of its words. The wrong

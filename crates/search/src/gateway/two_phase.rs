@@ -272,7 +272,8 @@ impl<G: Groups> Phases<'_, G> {
         if self.reads > most {
             return Err(Stop::TooManyReads);
         }
-        let passing = check::read(self.searcher, &self.checks, candidates, &verdicts.account).await?;
+        let wanted = (candidates, self.trial.is_some());
+        let passing = check::read(self.searcher, &self.checks, wanted, &verdicts.account).await?;
         let passed = passing_any(&passing).len();
         verdicts.passing.iter_mut().zip(passing).for_each(|(all, more)| all.extend(more));
         Ok(passed)

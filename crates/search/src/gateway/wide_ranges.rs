@@ -2,16 +2,18 @@
 //!
 //! 1. If the search is [nothing but ranges](super::ranges_alone), their newest postings tell the page.
 //! 2. For a small page, the best candidates of the other clauses are [read](super::two_phase). That is quick if the range is
-//!    common among them, or if they are few, which nothing tells beforehand. So it is a *trial*, and ends if it drags on.
+//!    common among them, or if they are few, which nothing tells beforehand. So it is a *trial*, and ends if it drags on,
+//!    or if the documents are long.
 //! 3. A range of few postings is [gathered](super::gathered), and the passes are told those.
 //! 4. The rest are [surveyed](super::patterns), and their lists are probed or drive.
 
 use super::gathered::Holders;
+use super::shortcuts::if_it_fits;
 use super::two_phase::{self, checks_of, with_checks_as};
 use super::{Groups, Searcher, ranges_alone};
 use crate::shortcut::Shortcut;
 use epochal_compat::ClusterVersion;
-use epochal_model::{Error, Found, Query, Search};
+use epochal_model::{Error, ErrorKind, Found, GroupId, Query, Search, Term};
 
 /// Only a search that needs no more matches than this gets a trial.
 const FEW_MATCHES: u64 = 100;
@@ -19,6 +21,8 @@ const FEW_MATCHES: u64 = 100;
 const POSTINGS_PER_READ: u64 = 256;
 /// The longest trial takes so many times the first reads.
 const MAX_TRIAL: u64 = 9;
+/// After one whose documents were too long, so many are left out.
+const SKIPPED_TRIALS: u64 = 15;
 /// The passes are told up to so many short lists' postings.
 const GATHERED_LISTS: u64 = 2;
 /// A gathered posting is in the query, and twice in each pass that is under way.
@@ -44,21 +48,23 @@ impl<G: Groups> Searcher<'_, G> {
         let can_gather = self.groups.cluster_version() >= ClusterVersion::V10;
         if can_gather
             && ranges_alone::applies(self, search, &checks)
-            && let Some(found) = self.search_ranges_alone(search, &checks).await?
+            && let Some(found) = if_it_fits(self.search_ranges_alone(search, &checks).await)?
         {
             return Ok(Some(Settled::Found(found)));
         }
         let needed = search.count_up_to.max(search.from.saturating_add(search.size) as u64);
         let tries_reading = search.after.is_none() && needed <= FEW_MATCHES;
         let reads = self.reads_worth_trying(&checks, can_gather);
-        if tries_reading && let Some(found) = two_phase::trial(self, search, reads).await? {
+        if tries_reading && let Some(found) = self.try_reading(search, &checks, reads).await? {
             return Ok(Some(Settled::Found(found)));
         } else if !can_gather {
             return Ok(Some(Settled::Left(search.query.clone())));
         }
 
-        let query =
-            with_checks_as(self.index, &search.query, self.with_short_ranges_gathered(&checks).await?.into_iter());
+        let Some(gathered) = if_it_fits(self.with_short_ranges_gathered(&checks).await.map(Some))? else {
+            return Ok(Some(Settled::Left(search.query.clone())));
+        };
+        let query = with_checks_as(self.index, &search.query, gathered.into_iter());
         let search = Search { query, ..search.clone() };
         let left = checks_of(self.index, &search.query);
         // The bounds are now tighter, or the other way has turned out to be dearer.
@@ -66,11 +72,29 @@ impl<G: Groups> Searcher<'_, G> {
         if tries_reading
             && left.iter().any(|check| is_range(check))
             && (left.len() < checks.len() || more_reads > 2 * reads)
-            && let Some(found) = two_phase::trial(self, &search, more_reads).await?
+            && let Some(found) = self.try_reading(&search, &left, more_reads).await?
         {
             return Ok(Some(Settled::Found(found)));
         }
         Ok(Some(Settled::Left(search.query)))
+    }
+
+    /// Makes a trial, unless one in the same text has lately met documents that were too long.
+    async fn try_reading(&self, search: &Search, checks: &[&Query], reads: usize) -> Result<Option<Found>, Error> {
+        let Some(&&Query::TermRange(text, ..)) = checks.iter().find(|check| is_range(check)) else { return Ok(None) };
+        // No word has this byte.
+        let name = Term::new(text, &[0xfe]);
+        let note = |skipped| self.estimates.set(self.index.id, GroupId(0), &name, skipped);
+        if let Some(skipped @ 1..) = self.estimates.get(self.index.id, GroupId(0), &name) {
+            note(skipped.min(SKIPPED_TRIALS) - 1);
+            return Ok(None);
+        }
+        let outcome = two_phase::trial(self, search, reads).await;
+        if_it_fits(outcome.inspect_err(|error| {
+            if error.kind == ErrorKind::OverBudget {
+                note(SKIPPED_TRIALS)
+            }
+        }))
     }
 
     /// As many as take as long as the lists would.

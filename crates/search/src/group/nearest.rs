@@ -64,8 +64,12 @@ pub async fn answer(snapshot: &Snapshot, pass: &Pass, peers: &impl Peers) -> Res
         return Ok(None);
     }
 
-    let account = peers.account().part();
-    account.charge(depth.saturating_mul(MAX_TIES * size_of::<DriverList>()))?;
+    let (account, bytes) = (peers.account().part(), depth.saturating_mul(MAX_TIES * size_of::<DriverList>()));
+    // The ordinary pass holds far less. The hits need room too.
+    if bytes > account.limit_of_a_step() / 2 {
+        return Ok(None);
+    }
+    account.charge(bytes)?;
     let (mut best, mut results) =
         (Best { depth: *depth, least: f64::MIN, found: Vec::new(), lists: Vec::new() }, PassResults::default());
     let (mut filter, mut bounds, mut places) = (Filter::new(pass), Bounds::default(), Vec::new());

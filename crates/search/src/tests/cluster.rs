@@ -421,7 +421,7 @@ impl Groups for Wire<'_> {
         self.limits
     }
 
-    async fn sources(&self, hits: &[Hit], _: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
+    async fn sources(&self, hits: &[Hit], _: &[String], _: usize) -> Result<Vec<(Epoch, Bytes)>, Error> {
         let versions: BTreeMap<_, _> = self.cluster.history[self.epoch.0 as usize].values().cloned().collect();
         self.traffic.lock().read += hits.len();
         Ok(hits.iter().map(|hit| (self.epoch, self.cluster.source(&versions[&hit.seq]).into())).collect())

@@ -142,7 +142,7 @@ fn usual_searches() -> Vec<Search> {
         PRICE,
         Arithmetic::Ranges(vec![(-5.0, 1001.0), (1001.0, 1003.0), (70.0, 4e3), (6e3, 7e3)]),
     );
-    let fork = Fork::Filters(vec![cheap.clone(), Query::Terms(CATEGORY, vec!["c0".into(), "c7".into()])]);
+    let fork = Fork::Filters(vec![cheap.clone(), Query::Terms(CATEGORY, ["c0".into(), "c7".into()].into())]);
     let chosen = Aggregation::Tree(Branch { fork, inner: vec![facet(CATEGORY), bands.clone()] }.into());
     let searches = [
         (word("oak"), vec![facet(CATEGORY)]),

@@ -192,7 +192,7 @@ fn other_fields_are_unknown() {
         // Of these, the first is covered, the second is too rare for that, and no title has the third.
         let spellings = Vec::from(["oak", "quercus", "roble"].map(String::from));
         let synonyms = vec![Query::Synonyms(TITLE, spellings.clone())];
-        for clause in [brand, synonyms, vec![Query::Terms(TITLE, spellings)]] {
+        for clause in [brand, synonyms, vec![Query::Terms(TITLE, spellings.into())]] {
             for driver in [Query::Term(TITLE, "round".into()), Query::Term(CATEGORY, "c3".into())] {
                 let query = Bool { must: vec![driver.clone()], ..Bool::default() };
                 check(&cluster, &Bool { must: [vec![driver], clause.clone()].concat(), ..Bool::default() }).await;

@@ -42,7 +42,7 @@ fn searches(round: usize) -> Vec<Search> {
     let ranges = Arithmetic::Ranges(vec![(-1e9, 3.0), (3.0, 1e9)]);
     let aggregations = [Aggregation::Terms(facet), Aggregation::Numbers(number, ranges)];
     let filters = [
-        Query::Terms(TAG, vec!["a".into(), "b".into()]),
+        Query::Terms(TAG, ["a".into(), "b".into()].into()),
         Query::Term(TAG, "a".into()),
         Query::NumberRange(number, 2, 5),
         Query::TermRange(keyword, Bound::Included("u".into()), Bound::Unbounded),
@@ -191,7 +191,7 @@ impl Groups for AtEpoch {
         Limits::NORMAL
     }
 
-    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
+    async fn sources(&self, _: &[Hit], _: &[String], _: usize) -> Result<Vec<(Epoch, Bytes)>, Error> {
         unreachable!("there are no phrases")
     }
 }

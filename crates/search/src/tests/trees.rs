@@ -64,7 +64,7 @@ pub fn expected(cluster: (&Cluster, Epoch), search: &Search, query: &Query, aggr
             let values = all.buckets.into_iter().map(|bucket| bucket.value);
             let with_filter = |value: Value| match value.clone() {
                 Value::Number(number) => (value, Query::Numbers(field, vec![number])),
-                Value::Keyword(keyword) => (value, Query::Terms(field, vec![keyword])),
+                Value::Keyword(keyword) => (value, Query::Terms(field, [keyword].into())),
             };
             values.filter(|value| chosen.as_ref().is_none_or(|it| it.contains(value))).map(with_filter).collect()
         }
@@ -110,7 +110,7 @@ fn facets_under_choices(random: &mut Random) -> Vec<Aggregation> {
     let is_facet = |field: &epochal_model::Field| field.kind == FieldKind::Keyword && field.doc_values;
     let choice = |_| match (random.field(is_facet), random.rng.usize(..8)) {
         (_, 0) => Query::NumberRange(random.field(|it| it.kind == FieldKind::Long && it.doc_values), 0, i64::MAX),
-        (field, 1 | 2) => Query::Terms(field, Vec::from_iter((0..random.rng.usize(..3)).map(|_| random.word()))),
+        (field, 1 | 2) => Query::Terms(field, Vec::from_iter((0..random.rng.usize(..3)).map(|_| random.word())).into()),
         (field, _) => Query::Term(field, random.word()),
     };
     let choices = Vec::from_iter((0..3).map(choice));

@@ -2,7 +2,7 @@
 
 use crate::mapping::{as_object, invalid, show, unsupported};
 use epochal_compat::Since;
-use epochal_model::{Error, Field, FieldOption, Space, VectorOptions};
+use epochal_model::{Error, Field, FieldOption, Schema, Space, VectorOptions};
 use serde_json::{Map, Value as Json};
 
 pub const TYPE: &str = "knn_vector";
@@ -11,7 +11,7 @@ const MAX_GIVEN_BYTES: usize = 1024;
 const ENGINES: [&str; 3] = ["faiss", "lucene", "nmslib"];
 
 /// Takes all of a field's definition.
-pub fn read(field: &mut Field, definition: &Map<String, Json>) -> Result<(), Error> {
+pub fn read(schema: &Schema, field: &mut Field, definition: &Map<String, Json>) -> Result<(), Error> {
     let name = &field.name;
     let unfit = |parameter: &str, what: &str, value| {
         invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)))
@@ -52,6 +52,12 @@ pub fn read(field: &mut Field, definition: &Map<String, Json>) -> Result<(), Err
             _ => return Err(unsupported(parameter, name, TYPE)),
         }
         given.insert(parameter.clone(), value.clone());
+    }
+    // As in OpenSearch 2, it is only for a field without a method. The field then keeps it, wherever its mapping is copied to.
+    let of_index = schema.settings.get(Schema::VECTOR_SPACE).map(|space| Json::from(space.as_str()));
+    if let Some(space) = of_index.as_ref().filter(|_| spaces.is_empty() && !given.contains_key("method")) {
+        given.insert("space_type".into(), space.clone());
+        spaces.push(space);
     }
     let space_of = |value| {
         let named = Space::NAMES.into_iter().find(|&(own, space)| show(value) == own && space.has_bounds());

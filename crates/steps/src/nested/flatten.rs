@@ -23,7 +23,7 @@ pub fn flatten(query: &Query) -> Flattened {
         | Query::Within(..)
         | Query::Fuzzy(_)
         | Query::Exists(_) => exactly(query.clone()),
-        Query::Weighed(field, words, _) => exactly(Query::Terms(*field, words.clone())),
+        Query::Weighed(field, words, _) => exactly(Query::Terms(*field, words.clone().into())),
         Query::WeighedPhrase(phrase) => {
             Flattened { query: with_words(phrase.field, &phrase.stretches), is_exact: false }
         }

@@ -8,8 +8,8 @@ pub fn prepare(schema: &Schema, query: Query, is_scored: bool) -> Query {
     let is_indexed = |field: FieldId| schema.fields.get(usize::from(field.0)).is_some_and(|it| it.indexed);
     match query {
         Query::Term(field, word) if is_scored && is_indexed(field) => Query::Synonyms(field, vec![word]),
-        Query::Term(field, word) => Query::Terms(field, vec![word]),
-        Query::Terms(field, words) => Query::Terms(field, sorted(words)),
+        Query::Term(field, word) => Query::Terms(field, [word].into()),
+        Query::Terms(field, words) => Query::Terms(field, sorted(words.to_vec()).into()),
         Query::Numbers(field, numbers) => Query::Numbers(field, sorted(numbers)),
         Query::Constant(inner) => Query::Constant(prepare(schema, *inner, false).into()),
         Query::Boost(inner, factor) => Query::Boost(prepare(schema, *inner, is_scored).into(), factor),

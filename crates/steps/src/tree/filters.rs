@@ -50,8 +50,8 @@ pub fn of_objects(query: &Query) -> Option<Query> {
     Some(match query {
         Query::All | Query::None | Query::Exists(_) => query.clone(),
         Query::TermRange(..) | Query::NumberRange(..) | Query::Within(..) => query.clone(),
-        Query::Term(id, word) => Query::Terms(*id, vec![word.clone()]),
-        Query::Terms(id, words) => Query::Terms(*id, sorted(words)),
+        Query::Term(id, word) => Query::Terms(*id, [word.clone()].into()),
+        Query::Terms(id, words) => Query::Terms(*id, sorted(words).into()),
         Query::Numbers(id, numbers) => Query::Numbers(*id, sorted(numbers)),
         Query::Constant(inner) | Query::Boost(inner, _) => of_objects(inner)?,
         Query::Nested(nested) => Query::Nested(unscored(nested)?),

@@ -31,6 +31,13 @@ impl Dice {
         size
     }
 
+    /// Of some sizes, each with its name, its usual value and its limit.
+    pub fn one_at_its_limit<const N: usize>(&mut self, sizes: [(&'static str, usize, usize); N]) -> [usize; N] {
+        let chosen = self.below(N);
+        self.notes.push((sizes[chosen].0, sizes[chosen].2));
+        std::array::from_fn(|place| if place == chosen { sizes[place].2 } else { sizes[place].1 })
+    }
+
     pub fn below(&mut self, count: usize) -> usize {
         self.random.below(count as u64) as usize
     }

@@ -10,6 +10,7 @@ mod dice;
 mod document;
 mod extremes;
 mod index;
+mod limits;
 mod management;
 mod merchandising;
 mod nested;
@@ -30,7 +31,7 @@ use std::time::Duration;
 const JSON_ROOM: usize = 7 << 20;
 /// Bytes for a `_bulk`, whose limit is 16 MB when a node has 1G.
 const BULK_ROOM: usize = 15 << 20;
-/// Two that make and stock the index, and ten more. Those of the [`shop`] follow them, and then the extremes.
+/// Two that make and stock the index, and ten more. Those of the [`shop`] follow them, and then the extremes and a story of [`limits`].
 pub const ORDINARY_REQUESTS: usize = 12;
 const SHOP_REQUESTS: usize = 11;
 const EXTREMES_IN_A_CASE: usize = 5;
@@ -136,7 +137,12 @@ static EXTREMES: [Kind; 7] = [
 
 /// The names of the kinds of request that follow a case's setup.
 pub fn kinds() -> impl Iterator<Item = &'static str> {
-    KINDS.iter().chain(&shop::KINDS).chain(&EXTREMES).map(|kind| kind.name)
+    KINDS
+        .iter()
+        .chain(&shop::KINDS)
+        .chain(&EXTREMES)
+        .chain(limits::STORIES.iter().map(|it| &it.reads))
+        .map(|kind| kind.name)
 }
 
 /// A request that has no timeout yet.
@@ -172,6 +178,14 @@ impl Draft {
         self
     }
 
+    /// So many clients send it with that timeout, unless it says otherwise.
+    fn into_shot(mut self, kind: &'static Kind, sending: (usize, Duration), gateway: usize, sizes: String) -> Shot {
+        let (copies, timeout) = self.sending.unwrap_or(sending);
+        let sequels = self.sequels.drain(..).map(|sequel| sequel.into_request(timeout)).collect();
+        let (gzip, race, request) = (self.gzip.take(), self.race.take(), self.into_request(timeout));
+        Shot { kind, request, sequels, race, gzip, copies, gateway, timeout, sizes }
+    }
+
     fn into_request(self, timeout: Duration) -> Request {
         Request::new(self.method, format!("{}?timeout={}s{}", self.path, timeout.as_secs(), self.parameters), self.body)
     }
@@ -196,42 +210,49 @@ impl Part {
         let (kind, copies, timeout) = match setup.next() {
             Some(kind) => (kind, 1, SETUP_TIMEOUT),
             None => {
-                let copies = if dice.one_in(4) { 2 + dice.below(MAX_COPIES - 1) } else { 1 };
+                let copies = copies(dice);
                 let kind = dice.pick(&Vec::from_iter(kinds.iter().flat_map(|kind| vec![kind; kind.weight])));
-                // A write may first have to wait for seconds, until the one before it has left the nodes' memory.
-                let seconds = dice.pick(if kind.only_reads { &[1, 1, 3] } else { &[1, 10, 10] });
-                (kind, copies, Duration::from_secs(seconds))
+                (kind, copies, timeout(dice, kind))
             }
         };
-        let mut draft = (kind.draw)(dice, index);
-        let (copies, timeout) = draft.sending.unwrap_or((copies, timeout));
-        let sequels = draft.sequels.drain(..).map(|sequel| sequel.into_request(timeout)).collect();
-        let (gzip, race, request) = (draft.gzip.take(), draft.race.take(), draft.into_request(timeout));
-        Shot {
-            kind,
-            request,
-            sequels,
-            race,
-            gzip,
-            copies,
-            gateway: dice.below(gateways),
-            timeout,
-            sizes: dice.take_notes(),
-        }
+        let draft = (kind.draw)(dice, index);
+        draft.into_shot(kind, (copies, timeout), dice.below(gateways), dice.take_notes())
     }
+}
+
+/// How many clients send a request at once.
+fn copies(dice: &mut Dice) -> usize {
+    if dice.one_in(4) { 2 + dice.below(MAX_COPIES - 1) } else { 1 }
+}
+
+fn timeout(dice: &mut Dice, kind: &Kind) -> Duration {
+    // A write may first have to wait for seconds, until the one before it has left the nodes' memory.
+    Duration::from_secs(dice.pick(if kind.only_reads { &[1, 1, 3] } else { &[1, 10, 10] }))
+}
+
+/// The requests of one of the [`limits`]' stories.
+fn story(seed: u64, number: u64, gateways: usize) -> Vec<Shot> {
+    let dice = &mut Dice::new(&[seed, number, 2]);
+    let story = &limits::STORIES[dice.below(limits::STORIES.len())];
+    let drafts = story.draw(dice, &format!("{PREFIX}{number}limit"));
+    let shot = |(kind, draft, sizes): (_, Draft, _)| {
+        draft.into_shot(kind, (copies(dice), timeout(dice, kind)), dice.below(gateways), sizes)
+    };
+    drafts.into_iter().map(shot).collect()
 }
 
 /// The requests of one case, in order, each made when it is needed.
 pub fn case(seed: u64, number: u64, gateways: usize) -> impl Iterator<Item = Shot> {
     let mut first = Part::new(&[seed, number], format!("{PREFIX}{number}"), &SETUP);
     let mut shop = Part::new(&[seed, number, 1], format!("{PREFIX}{number}shop"), &shop::SETUP);
-    (0..ORDINARY_REQUESTS + SHOP_REQUESTS + EXTREMES_IN_A_CASE).map(move |place| {
+    let shots = (0..ORDINARY_REQUESTS + SHOP_REQUESTS + EXTREMES_IN_A_CASE).map(move |place| {
         match place.checked_sub(ORDINARY_REQUESTS) {
             None => first.draw(&KINDS, gateways),
             Some(..SHOP_REQUESTS) => shop.draw(&shop::KINDS, gateways),
             Some(_) => first.draw(&EXTREMES, gateways),
         }
-    })
+    });
+    shots.chain(std::iter::once_with(move || story(seed, number, gateways)).flatten())
 }
 
 #[cfg(test)]

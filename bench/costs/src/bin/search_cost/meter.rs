@@ -230,7 +230,7 @@ impl Groups for Meter<'_> {
         &self.account
     }
 
-    async fn sources(&self, hits: &[Hit], _: &[String]) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
+    async fn sources(&self, hits: &[Hit], _: &[String], _: usize) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
         let (began, source) = (cpu_time(), self.source.expect("only the searches that are timed read documents"));
         let sources = hits.iter().map(|hit| (Epoch(0), source(hit.seq).into())).collect();
         let tally = &mut *self.tally.lock();

@@ -2,10 +2,11 @@
 
 use super::count;
 use super::tree::{Aggregation, Kind, Outcome};
-use crate::search::scripts::{give_way_after, run_once};
+use crate::search::scripts::give_way_after;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json::{self, Object};
 use epochal_dsl::meter::Meter;
+use epochal_gateway::run_once;
 use epochal_model::{Aggregated, Schema, Value, number};
 use epochal_script::Runner;
 use parking_lot::Mutex;
@@ -188,12 +189,16 @@ fn run(level: &[Aggregation], place: usize, targets: &[Target], buckets: &mut Ve
             Step::Script(runner) => {
                 if *fills_gaps || metrics.iter().all(|(_, value)| value.is_some_and(|it| !it.is_nan())) {
                     bucket.inner[place].value =
-                        run_once(&mut runner.lock(), 0, meter, |it| it.number_of_bucket(metrics.clone()))??;
+                        run_once(&mut runner.lock(), 0, (meter.account, meter.deadline), |it| {
+                            it.number_of_bucket(metrics.clone())
+                        })??;
                 }
                 buckets.push(bucket);
             }
             Step::Selector(runner) => {
-                let is_kept = run_once(&mut runner.lock(), 0, meter, |it| it.test_bucket(metrics.clone()))??;
+                let is_kept = run_once(&mut runner.lock(), 0, (meter.account, meter.deadline), |it| {
+                    it.test_bucket(metrics.clone())
+                })??;
                 buckets.extend(is_kept.then_some(bucket));
             }
             Step::Sort { .. } => {

@@ -31,6 +31,8 @@ use std::sync::Arc;
 
 /// A listed posting is packed, and may be in what the join finds and in a step.
 const BYTES_FOR_A_POSTING: usize = 24;
+/// One group may get all of them, and unpacks what the join has found of each.
+const BYTES_FOR_A_POSTING_IN_A_STEP: usize = 80;
 /// The listed postings are joined in at most so many ranges of seqs, one after another.
 const MAX_RANGES: u64 = 256;
 /// A group's long sweep is cut into at most so many steps, which run side by side.
@@ -190,8 +192,9 @@ impl<G: Groups> Sweeps<'_, G> {
         };
         let wanted = self.wanted(listed, to_fetch);
         let postings = wanted.postings;
-        let ranges =
-            cut(&seqs, &used, postings.div_ceil(u64::from(limits.range_postings.max(1)).max(postings / MAX_RANGES)));
+        let fitting = (groups.account().limit_of_a_step() / BYTES_FOR_A_POSTING_IN_A_STEP) as u64;
+        let in_a_range = fitting.min(limits.range_postings.into()).max(postings / MAX_RANGES).max(1);
+        let ranges = cut(&seqs, &used, postings.div_ceil(in_a_range));
         groups.note_plan(&Outline {
             depth: depth_of(self.search),
             holders: &self.holders,

@@ -208,7 +208,7 @@ impl<'a> Candidates<'a> {
         searcher: &Searcher<'_, impl Groups>,
         last: Option<&Hit>,
     ) -> Result<Vec<Hit>, Error> {
-        let first = Query::Terms(self.wanted.target.field, vec![Cell::FIRST.name()]);
+        let first = Query::Terms(self.wanted.target.field, [Cell::FIRST.name()].into());
         let page = self.search(all_of(vec![first, self.wanted.filter.clone()]), UNCODED_AT_ONCE);
         Ok(searcher.search(&Search { after: last.map(|hit| hit.sort.to_vec()), ..page }).await?.hits)
     }

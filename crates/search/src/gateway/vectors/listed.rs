@@ -5,14 +5,10 @@
 
 use super::super::{Groups, Searcher, scripts};
 use crate::functions::usable;
-use bytes::Bytes;
+use crate::score::times;
 use epochal_model::{
-    Epoch, Error, ErrorKind, FieldId, Function, Hit, Query, Schema, Search, SearchScript, Seq, SortBy, SortKey, Total,
-    Value, number,
+    Error, ErrorKind, Function, Hit, Query, Search, SearchScript, Seq, SortBy, SortKey, Total, Value, number,
 };
-use epochal_script::{DocValues, Runner};
-use epochal_source::{Analysis, Covered};
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The most documents whose vectors one function may read, which takes some seconds.
@@ -21,27 +17,59 @@ const MAX_READ: usize = 1_000_000;
 const MAX_LISTED: usize = 100_000;
 const MEMORY_FOR_A_VALUE: usize = 128;
 const MATCHES_IN_A_PAGE: usize = 8 << 10;
-/// A script is run on at most so many documents, and so many bytes of their vectors, before any more are fetched.
-const MAX_SCRIPTED: usize = 1024;
-const MAX_SCRIPTED_BYTES: usize = 4 << 20;
-/// About a millisecond of scripts.
-const COST_BETWEEN_PAUSES: u64 = 1 << 20;
-/// A value that is this near to the last of the page may tie with it, once it is rounded and boosted.
+/// A score that is this near to another may tie with it, once it is rounded.
 const ROUNDING: f64 = 1.0 - 1e-6;
 
+/// Which of a function's values a search needs, if that alone gives its scores.
+#[derive(Clone, Copy)]
+pub(super) struct Needed {
+    /// So many of the highest, with all that tie with the last.
+    pub depth: usize,
+    /// The same under a `min_score`, where the matches that are counted need theirs too. `None` if all do.
+    pub counted: Option<usize>,
+    /// None that gives a lower score than this.
+    pub least: f64,
+    /// The score that the page comes after. The search then matches no others than those that it needs.
+    pub after: Option<f64>,
+    /// What the values are multiplied by.
+    pub boost: f32,
+}
+
+impl Needed {
+    /// A floor and a ceiling of the score that a value gives. Those that are very small or very large are rounded coarsely.
+    fn scores_of(&self, value: f64) -> (f64, f64) {
+        let (boost, tiny) = (f64::from(self.boost), f64::from(f32::from_bits(1)));
+        let score = |value: f64| times(times(value.max(0.0), 1.0), boost);
+        (score(value - tiny) * ROUNDING - tiny, score(value + tiny) / ROUNDING + tiny)
+    }
+
+    fn keep_in(&self, values: &mut Vec<(Seq, f64)>) {
+        values.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+        let after = self.after.unwrap_or(f64::INFINITY);
+        let start = values.partition_point(|it| self.scores_of(it.1).0 > after);
+        // Those that may tie with the page before may have been on it.
+        let later = values.partition_point(|it| self.scores_of(it.1).1 >= after);
+        let last = values.get(later.saturating_add(self.depth.max(1) - 1));
+        let least = last.map_or(0.0, |it| self.scores_of(it.1).0).max(self.least);
+        values.truncate(values.partition_point(|it| self.scores_of(it.1).1 >= least));
+        // The very best is the search's `max_score`.
+        values.drain(start.min(1).min(values.len())..start.min(values.len()));
+    }
+}
+
 impl<G: Groups> Searcher<'_, G> {
-    /// A [`Function::Listed`] that is the same for the matches of a query. With a `depth`, that holds only for so many with the
-    /// highest values, and the others may get less than theirs.
+    /// A function's values for the matches of a query, or for those that are needed, by ascending seq. Those that are 0 are left out,
+    /// unless a page comes after another.
     pub(super) async fn list_values(
         &self,
         function: &Function,
         among: Query,
-        depth: Option<usize>,
-    ) -> Result<Function, Error> {
+        needed: Option<Needed>,
+    ) -> Result<Vec<(Seq, f64)>, Error> {
         let reads_score = matches!(function, Function::Script(it) if it.script.reads_score);
         let keys = [SortBy::Seq].into_iter().chain(reads_score.then_some(SortBy::Score));
-        let max_read = if depth.is_some() { MAX_READ } else { MAX_LISTED };
-        let is_limited = self.failing.is_none();
+        let max_read = if needed.is_some() { MAX_READ } else { MAX_LISTED };
+        let (is_limited, lists_zeros) = (self.failing.is_none(), needed.is_some_and(|it| it.after.is_some()));
         let mut page = Search {
             // What the other scripts of a key's filter fail for is hidden later, when it has no vectors left.
             query: if is_limited { among } else { scripts::harmless(&among, self.groups.cluster_version()) },
@@ -67,168 +95,64 @@ impl<G: Groups> Searcher<'_, G> {
                 Function::Script(script) => self.run_script(&script.script, &found.hits).await?,
                 _ => unreachable!("no other function reads vectors"),
             };
-            values.extend(found.hits.iter().map(|hit| hit.seq).zip(own).filter(|&(_, value)| value > 0.0));
-            if let Some(last) = depth.and_then(|depth| depth.checked_sub(1)).filter(|&last| last < values.len()) {
-                let least = values.select_nth_unstable_by(last, |a, b| b.1.total_cmp(&a.1)).1.1;
-                values.retain(|&(_, value)| value >= least * ROUNDING || (least as f32).is_subnormal());
-            }
+            values.extend(found.hits.iter().map(|hit| hit.seq).zip(own).filter(|it| it.1 > 0.0 || lists_zeros));
+            let last = found.hits.get(page.size - 1);
+            needed.inspect(|needed| needed.keep_in(&mut values));
             if is_limited && values.len() > MAX_LISTED {
                 return Err(too_many());
             }
-            let Some(last) = found.hits.get(page.size - 1) else { break };
+            let Some(last) = last else { break };
             (page.after, page.count_up_to) = (Some(last.sort.to_vec()), 0);
         }
         self.groups.account().charge(MEMORY_FOR_A_VALUE * values.len())?;
         values.sort_unstable_by_key(|&(seq, _)| seq);
-        let highest = values.iter().map(|&(_, value)| value).fold(0.0, f64::max);
-        Ok(Function::Listed(values.into(), highest))
-    }
-
-    async fn run_script(&self, script: &Arc<SearchScript>, hits: &[Hit]) -> Result<Vec<f64>, Error> {
-        let schema = &self.index.schema;
-        let dimensions =
-            script.fields.iter().filter_map(|it| Some(usize::from(schema.field(it.id).vector()?.dimension)));
-        let at_once =
-            (MAX_SCRIPTED_BYTES / (size_of::<f32>() * dimensions.sum::<usize>().max(1))).clamp(1, MAX_SCRIPTED);
-        let (mut values, mut wanted) = (Vec::with_capacity(hits.len()), BTreeSet::new());
-        for hits in hits.chunks(at_once) {
-            let account = self.groups.account().part();
-            // A script may compute a field's name, so only a run tells what it reads. One that lacks something is begun again.
-            let mut batch = Batch::default();
-            loop {
-                account.charge(batch.load(self, hits, &wanted).await?)?;
-                match self.run_on_batch(script, hits, &mut batch).await? {
-                    Ok(own) => break values.extend(own),
-                    Err(lacking) => _ = wanted.insert(lacking),
-                }
-            }
-        }
         Ok(values)
     }
 
-    /// The inner error is a field that has not been loaded.
-    async fn run_on_batch(
-        &self,
-        script: &Arc<SearchScript>,
-        hits: &[Hit],
-        batch: &mut Batch,
-    ) -> Result<Result<Vec<f64>, FieldId>, Error> {
-        let (mut runner, mut values, mut cost) = (Runner::new(script.clone())?, Vec::new(), 0);
-        for (place, hit) in hits.iter().enumerate() {
-            cost += batch.turn_to(place, &self.index.schema)?;
-            let score =
-                if let Some(Some(Value::Number(score))) = hit.sort.get(1) { number::to_f64(*score) } else { 0.0 };
-            if self.failing.is_some() {
-                runner.renew_credit();
-            }
-            let value = runner.score(batch, score);
-            if let Some(lacking) = batch.lacking.take() {
-                return Ok(Err(lacking));
-            }
-            values.push(match (value, &self.failing) {
-                (Err(_), Some(failing)) => {
-                    if failing.lock().insert(hit.seq) {
-                        self.groups.account().charge(MEMORY_FOR_A_VALUE)?;
-                    }
-                    0.0
-                }
-                (value, _) => usable(value?),
-            });
-            cost += runner.cost();
-            if cost >= COST_BETWEEN_PAUSES {
-                cost = 0;
-                self.groups.give_way().await?;
+    async fn run_script(&self, script: &Arc<SearchScript>, hits: &[Hit]) -> Result<Vec<f64>, Error> {
+        let score = |hit: &Hit| match hit.sort.get(1) {
+            Some(&Some(Value::Number(score))) => number::to_f64(score),
+            _ => 0.0,
+        };
+        let scores = Vec::from_iter(hits.iter().map(score));
+        let values = self.groups.run_script(script, (hits, &scores), self.failing.is_some()).await?;
+        for (hit, _) in hits.iter().zip(&values).filter(|(_, value)| value.is_none()) {
+            if self.failing.as_ref().is_some_and(|failing| failing.lock().insert(hit.seq)) {
+                self.groups.account().charge(MEMORY_FOR_A_VALUE)?;
             }
         }
-        Ok(Ok(values))
+        Ok(values.into_iter().map(|value| value.map_or(0.0, usable)).collect())
     }
 }
 
-fn too_many() -> Error {
+pub(super) fn too_many() -> Error {
     ErrorKind::IllegalArgument.because(format!(
         "a score of vectors is worked out for at most {MAX_READ} documents if it alone orders the hits, and otherwise for \
          {MAX_LISTED}; add a filter, or use a [knn] query"
     ))
 }
 
-/// What has been loaded of some documents.
-#[derive(Default)]
-struct Batch {
-    vectors: BTreeMap<FieldId, Vec<Option<Bytes>>>,
-    /// The other fields, a schema with only those, and sources that have them.
-    others: Vec<FieldId>,
-    schema: Option<Schema>,
-    sources: Vec<(Epoch, Bytes)>,
-    /// The document that is being read.
-    place: usize,
-    analysis: Analysis,
-    vector: Vec<f32>,
-    /// The first field that was asked for in vain.
-    lacking: Option<FieldId>,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Batch {
-    /// Gives the bytes that it has added.
-    async fn load(
-        &mut self,
-        Searcher { groups, index, .. }: &Searcher<'_, impl Groups>,
-        hits: &[Hit],
-        wanted: &BTreeSet<FieldId>,
-    ) -> Result<usize, Error> {
-        let (schema, mut bytes) = (&index.schema, 0);
-        let (vectors, others): (Vec<FieldId>, Vec<_>) =
-            wanted.iter().partition(|&&id| schema.field(id).vector().is_some());
-        for field in vectors {
-            if let std::collections::btree_map::Entry::Vacant(place) = self.vectors.entry(field) {
-                bytes +=
-                    place.insert(groups.vectors(hits, field).await?).iter().flatten().map(Bytes::len).sum::<usize>();
-            }
-        }
-        if others != self.others {
-            let paths = Vec::from_iter(others.iter().flat_map(|&id| schema.paths_into(schema.field(id))));
-            self.sources = groups.sources(hits, &paths).await?;
-            // A value may be copied from a field that the script does not read.
-            let is_kept = |id| others.contains(&id) || schema.field(id).copy_targets().next().is_some();
-            (self.schema, self.others) = (Some(schema.with_only(is_kept)), others);
-            bytes += schema.weight() + self.sources.iter().map(|(_, source)| source.len()).sum::<usize>();
-        }
-        Ok(bytes)
+    fn kept(values: &[f64], depth: usize, after: Option<f64>, boost: f32) -> Vec<f64> {
+        let mut values = Vec::from_iter((0..).zip(values.iter().copied()));
+        Needed { depth, counted: None, least: 0.0, after, boost }.keep_in(&mut values);
+        values.into_iter().map(|(_, value)| value).collect()
     }
 
-    /// Gives what that has cost.
-    fn turn_to(&mut self, place: usize, whole: &Schema) -> Result<u64, Error> {
-        const BYTE_COST: usize = 16;
-        self.place = place;
-        let Some((schema, (written, source))) = self.schema.as_ref().zip(self.sources.get(place)) else { return Ok(0) };
-        self.analysis.read_again(schema, whole.extent_at(*written).unwrap_or(whole.extent()), source, None)?;
-        Ok((BYTE_COST * source.len()) as u64)
+    #[test]
+    fn all_that_may_tie_with_the_last_hit_are_kept() {
+        assert_eq!(kept(&[1.0, 3.0, 2.0, 2.0, 0.5], 2, None, 1.0), [3.0, 2.0, 2.0]);
+        assert_eq!(kept(&[1e31, 1e35, 1e33, 1e29], 1, None, 1.0), [1e35, 1e33, 1e31]);
+        assert_eq!(kept(&[1e21, 1e25, 1e19], 1, None, 1e10), [1e25, 1e21]);
+        assert_eq!(kept(&[1.0e-15, 1.1e-15, 1e-3], 2, None, 1e-30).len(), 3);
     }
 
-    fn cells(&mut self, field: FieldId) -> impl Iterator<Item = Covered<'_>> {
-        self.lacking = self.lacking.or(Some(field).filter(|field| !self.others.contains(field)));
-        self.analysis.covered().filter(move |(column, _)| *column == field.column()).map(|(_, cell)| cell)
-    }
-}
-
-impl DocValues for Batch {
-    fn numbers(&mut self, field: FieldId, each: &mut dyn FnMut(i64)) {
-        self.cells(field)
-            .filter_map(|cell| if let Covered::Number(it) = cell { Some(it) } else { None })
-            .for_each(each);
-    }
-
-    fn keywords(&mut self, field: FieldId, each: &mut dyn FnMut(&[u8])) {
-        self.cells(field)
-            .filter_map(|cell| if let Covered::Keyword(it) = cell { Some(it) } else { None })
-            .for_each(each);
-    }
-
-    fn vector(&mut self, field: FieldId) -> Option<&[f32]> {
-        self.vector.clear();
-        match self.vectors.get(&field) {
-            Some(all) => self.vector.extend(epochal_vectors::floats(all[self.place].as_deref().unwrap_or_default())),
-            None => self.lacking = self.lacking.or(Some(field)),
-        }
-        Some(&self.vector)
+    #[test]
+    fn a_later_page_keeps_the_best_its_ties_and_its_own() {
+        assert_eq!(kept(&[9.0, 8.0, 7.0, 5.0, 5.0, 4.0, 0.0, 3.0], 2, Some(10.0), 2.0), [9.0, 5.0, 5.0, 4.0, 3.0]);
+        assert_eq!(kept(&[9.0, 8.0, 0.0], 2, Some(1.0), 1.0), [9.0, 0.0]);
     }
 }

@@ -5,6 +5,8 @@
 //!
 //! A function is first tried among the documents that pass the simple clauses around it. If it fails there, or they are too many, it
 //! is tried among just those that pass all the others too, and only that failure counts.
+//!
+//! If it alone orders the hits, only the values that the page [needs](Needed) are listed, so it may have more matches.
 
 mod candidates;
 mod lanes;
@@ -15,9 +17,14 @@ use super::rewrite::{can_be_context, holds_throughout};
 use super::{Groups, Searcher};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Index, Query, ScoreMode, Search, SortBy,
+    Bool, BoostMode, Error, ErrorKind, Found, Function, FunctionScore, Index, Query, ScoreMode, Search, Seq, SortBy,
+    Value, number,
 };
 use futures::future::{BoxFuture, FutureExt};
+use listed::{Needed, too_many};
+
+/// A clause beside one with vectors is also in its context or among its guards, and in the searches that those bound.
+const COPIES_OF_A_CLAUSE: usize = 3;
 
 /// Whether a query needs vectors at its top.
 pub fn are_needed_by(query: &Query) -> bool {
@@ -61,18 +68,25 @@ pub struct Surroundings<'a> {
     /// The product of the boosts around it, which is part of the score that a script sees.
     boost: f32,
     is_scored: bool,
-    /// Set if the hits are so many of its own best matches.
-    depth: Option<usize>,
+    /// Set if the hits are its own best matches.
+    needed: Option<Needed>,
+    /// Whether a function that has too many matches may stay as it is, for later searches that need less of it.
+    may_stay: bool,
 }
 
 impl<'a> Surroundings<'a> {
     /// Those of a query that several searches will share, all with these filters.
     pub fn shared(context: &'a [Query]) -> Surroundings<'a> {
-        Surroundings { context, guards: Some(&[]), boost: 1.0, is_scored: true, depth: None }
+        Surroundings { context, guards: Some(&[]), boost: 1.0, is_scored: true, needed: None, may_stay: false }
+    }
+
+    /// The same, if those searches can work out vectors themselves.
+    pub fn for_searches(context: &'a [Query]) -> Surroundings<'a> {
+        Surroundings { may_stay: true, ..Surroundings::shared(context) }
     }
 
     fn of_filter(self) -> Self {
-        Surroundings { boost: 1.0, is_scored: false, depth: None, ..self }
+        Surroundings { boost: 1.0, is_scored: false, needed: None, may_stay: false, ..self }
     }
 }
 
@@ -81,18 +95,34 @@ pub(super) fn search<'a>(
     searcher: &'a Searcher<'_, impl Groups>,
     search: &'a Search,
 ) -> BoxFuture<'a, Result<Found, Error>> {
-    let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
-    let is_by_score = crate::order::is_led_by_score(&search.sort) && search.after.is_none();
-    let depth = is_by_score.then(|| search.from.saturating_add(search.size));
     let answer = async move {
         if let Some(found) = searcher.answer_by_neighbours(search).await? {
             return Ok(found);
         }
-        let mut search = search.clone();
-        searcher
-            .replace_vectors(&mut search.query, Surroundings { is_scored, depth, ..Surroundings::shared(&[]) })
-            .await?;
-        searcher.search(&search).await
+        let is_by_score = crate::order::is_led_by_score(&search.sort);
+        let depth = if search.size == 0 { 0 } else { search.from.saturating_add(search.size) };
+        let counted = search.aggregations.is_empty().then(|| (search.count_up_to as usize).saturating_add(1));
+        let needed = Needed { depth, counted, least: 0.0, after: None, boost: 1.0 };
+        let after = match search.after.as_deref() {
+            Some(&[Some(Value::Number(score)), ..]) if is_by_score && depth > 0 => number::to_f64(score),
+            after => {
+                let needed = (depth == 0 || is_by_score && after.is_none()).then_some(needed);
+                return searcher.search_with_vectors(search, needed).await;
+            }
+        };
+        match searcher.search_with_vectors(search, None).await {
+            Err(error) if error == too_many() => {}
+            outcome => return outcome,
+        }
+        // The earlier pages are too many to list, so the page is found among just its own matches, and they are counted apart.
+        let page = Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
+        let page_needs = Needed { counted: Some(0), after: Some(after), ..needed };
+        let page = searcher.search_with_vectors(&page, Some(page_needs)).await?;
+        if search.count_up_to == 0 && search.aggregations.is_empty() {
+            return Ok(page);
+        }
+        let counts = searcher.search(&Search { size: 0, after: None, ..search.clone() }).await?;
+        Ok(Found { hits: page.hits, max_score: page.max_score, ..counts })
     };
     answer.boxed()
 }
@@ -101,6 +131,14 @@ impl<G: Groups> Searcher<'_, G> {
     /// Answers any search.
     fn search<'a>(&'a self, search: &'a Search) -> BoxFuture<'a, Result<Found, Error>> {
         super::search(self.groups, self.estimates, self.index, search).boxed()
+    }
+
+    async fn search_with_vectors(&self, search: &Search, needed: Option<Needed>) -> Result<Found, Error> {
+        let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
+        let mut search = search.clone();
+        self.replace_vectors(&mut search.query, Surroundings { is_scored, needed, ..Surroundings::shared(&[]) })
+            .await?;
+        self.search(&search).await
     }
 
     pub(super) fn replace_vectors<'a>(
@@ -127,7 +165,7 @@ impl<G: Groups> Searcher<'_, G> {
                 }
                 Query::Best(options, _) => {
                     for option in options {
-                        self.replace_vectors(option, Surroundings { depth: None, ..around }).await?;
+                        self.replace_vectors(option, Surroundings { needed: None, ..around }).await?;
                     }
                 }
                 Query::Bool(clauses) => self.replace_in_clauses(clauses, around).await?,
@@ -144,12 +182,15 @@ impl<G: Groups> Searcher<'_, G> {
         // A clause with a script may count on the others to keep some documents from it, so it cannot be run without them.
         let is_script = |part: &Query| super::scripts::is_scripted(part) && !are_needed_by(part);
         let is_sure = |clause: &&Query| !has_vectors(clause) && holds_throughout(clause, &|part| !is_script(part));
+        let (all, account) = ([&*must, filter, should, must_not].into_iter().flatten(), self.groups.account().part());
+        let all = all.chain(around.context).chain(around.guards.unwrap_or_default());
+        account.charge(COPIES_OF_A_CLAUSE * all.map(Query::bytes_of_a_copy).sum::<usize>())?;
         let mut context = around.context.to_vec();
         context.extend(filter.iter().filter(is_sure).cloned());
         context.extend(must.iter().filter(|clause| can_be_context(self.index, clause)).cloned());
         context.push(none_of(must_not.iter().filter(is_sure).cloned().collect()));
         let is_alone = must.len() == 1 && should.is_empty() && filter.iter().chain(&*must_not).all(|it| is_sure(&it));
-        let around = Surroundings { context: &context, depth: around.depth.filter(|_| is_alone), ..around };
+        let around = Surroundings { context: &context, needed: around.needed.filter(|_| is_alone), ..around };
         let boosted = |clause: Query| Query::Boost(clause.into(), around.boost);
         // What each required clause lets through, unless the context says so. The optional ones together come last.
         let of_filters = filter.iter().map(|it| (!is_sure(&it)).then(|| it.clone()));
@@ -176,12 +217,25 @@ impl<G: Groups> Searcher<'_, G> {
     async fn replace_in_functions(&self, scored: &mut FunctionScore, around: Surroundings<'_>) -> Result<(), Error> {
         let is_scored = around.is_scored || scored.min_score.is_some();
         let boost = if scored.is_boosted_whole { 1.0 } else { around.boost };
-        self.replace_vectors(&mut scored.query, Surroundings { boost, is_scored, depth: None, ..around }).await?;
+        // No score is negative, so LangChain's minimum of 0 rules out nothing.
+        let needed = around.needed.map(|needed| match scored.min_score.filter(|&min| min > 0.0) {
+            Some(min) => Needed {
+                depth: needed.counted.map_or(usize::MAX, |counted| counted.max(needed.depth)),
+                least: needed.least.max(min.into()),
+                ..needed
+            },
+            None => needed,
+        });
+        let keeps_the_score = scored.functions.is_empty() && !scored.is_boosted_whole;
+        let inside = Surroundings { boost, is_scored, needed: needed.filter(|_| keeps_the_score), ..around };
+        self.replace_vectors(&mut scored.query, inside).await?;
         if !is_scored {
             scored.functions.retain(|it| !it.function.reads_vectors());
         }
         let gives_the_score = matches!(&scored.functions[..], [only] if only.filter == Query::All && only.weight == 1.0)
-            && (scored.boost_mode, scored.max_factor, scored.min_score) == (BoostMode::Replace, f32::MAX, None);
+            && (scored.boost_mode, scored.max_factor) == (BoostMode::Replace, f32::MAX);
+        let needed = needed.filter(|_| gives_the_score && around.boost.is_normal());
+        let needed = needed.map(|it| Needed { boost: if scored.is_boosted_whole { around.boost } else { 1.0 }, ..it });
         // Where only the first function that fits counts, the earlier ones guard the later.
         let mut guards = around.guards.map(Vec::from);
         for function in &mut scored.functions {
@@ -190,9 +244,20 @@ impl<G: Groups> Searcher<'_, G> {
                 let must = vec![Query::Boost(scored.query.clone().into(), boost)];
                 let filter = [around.context, std::slice::from_ref(&function.filter), self.groups.bounds()].concat();
                 let among = Query::Bool(Bool { must, filter, ..Bool::default() });
-                let depth = around.depth.filter(|_| gives_the_score && around.boost.is_normal());
                 let guards = guards.as_deref().unwrap_or_default();
-                function.function = self.list_if_guarded(&function.function, (among, guards), depth).await?;
+                match self.list_if_guarded(&function.function, (among, guards), needed).await {
+                    Err(error) if around.may_stay && error == too_many() => {}
+                    values => {
+                        let values = values?;
+                        if needed.is_some_and(|it| it.after.is_some()) {
+                            let filter = vec![Query::Versions(values.iter().map(|&(seq, _)| (seq, 0.0)).collect())];
+                            let must = vec![std::mem::replace(&mut scored.query, Query::None)];
+                            scored.query = Query::Bool(Bool { must, filter, ..Bool::default() });
+                        }
+                        let highest = values.iter().map(|&(_, value)| value).fold(0.0, f64::max);
+                        function.function = Function::Listed(values.into(), highest);
+                    }
+                }
             }
             if let Some(guards) = guards.as_mut().filter(|_| scored.score_mode == ScoreMode::First) {
                 guards.push(none_of(vec![function.filter.clone()]));
@@ -205,10 +270,10 @@ impl<G: Groups> Searcher<'_, G> {
         &self,
         function: &Function,
         (among, guards): (Query, &[Query]),
-        depth: Option<usize>,
-    ) -> Result<Function, Error> {
+        needed: Option<Needed>,
+    ) -> Result<Vec<(Seq, f64)>, Error> {
         let may_try_again = !guards.is_empty() && self.groups.cluster_version() >= ClusterVersion::V11;
-        match self.list_values(function, among.clone(), depth).await {
+        match self.list_values(function, among.clone(), needed).await {
             Err(error) if may_try_again && matches!(error.kind, ErrorKind::Script | ErrorKind::IllegalArgument) => {}
             outcome => return outcome,
         }
@@ -217,6 +282,6 @@ impl<G: Groups> Searcher<'_, G> {
         let once = Surroundings { guards: None, ..Surroundings::shared(std::slice::from_ref(&among)) };
         self.replace_vectors(&mut guards, once).await?;
         let guarded = Query::Bool(Bool { must: vec![among], filter: vec![guards], ..Bool::default() });
-        self.list_values(function, guarded, depth).await
+        self.list_values(function, guarded, needed).await
     }
 }

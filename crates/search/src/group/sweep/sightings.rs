@@ -4,6 +4,7 @@ use super::bounds::Bounds;
 use super::sources::Source;
 use crate::sweep::{Formula, Sweep};
 use epochal_store::{BLOCK, Hosted, Interval, Mask, Masks, Sieve, Sighting};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// Lone postings are told apart by their frequencies up to this.
@@ -127,16 +128,15 @@ impl<'a> Sightings<'a> {
 
     /// A sighted posting's other words, each once, with its frequency.
     #[inline]
-    fn others_of(&self, rank: usize) -> impl Iterator<Item = (u32, u32)> {
-        let from = |last: u32| {
-            let numbers = std::iter::successors(last.checked_sub(1), |&it| self.earlier[it as usize].checked_sub(1));
-            numbers.map(|number| (number, self.all[number as usize]))
-        };
-        let last = self.postings[rank].last;
-        let is_highest = move |&(number, own): &(u32, Sighting)| {
-            from(last).all(|(other, it)| it.word != own.word || (it.times, other) <= (own.times, number))
-        };
-        from(last).filter(is_highest).map(|(_, it)| (it.word, it.times))
+    fn others_of(&self, rank: usize) -> impl Iterator<Item = (u32, u32)> + use<> {
+        let last = self.postings[rank].last.checked_sub(1);
+        let numbers = std::iter::successors(last, |&it| self.earlier[it as usize].checked_sub(1));
+        let each = numbers.map(|number| self.all[number as usize]).map(|it| (it.word, it.times));
+        let mut others = SmallVec::<[(u32, u32); 8]>::from_iter(each);
+        // A word may have been sighted in several ways, of which the highest frequency is right.
+        others.sort_unstable_by(|a, b| b.cmp(a));
+        others.dedup_by_key(|(word, _)| *word);
+        others.into_iter()
     }
 
     /// Those of some weighed postings whose merits may be so high.
