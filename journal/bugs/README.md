@@ -689,6 +689,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [K49: A copy took its lender's cores and link](v11-k49-a-copy-took-its-lenders-cores.md)
 - [K50: A search was refused that the third replica had time for](v11-k50-the-third-replica-was-not-asked.md)
 - [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
+- [K86: a `knn` is refused in a nested aggregation (open)](v11-k86-a-knn-in-a-nested-aggregation.md)
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)
 - [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
@@ -731,14 +732,17 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R14: The balancer gave up before a request's timeout](v11-r14-the-balancer-gave-up-early.md)
 - [R15: Behind the balancer, a search outlived its client](v11-r15-the-balancer-kept-a-search.md)
 - [A compressed bulk got a 429 for ever](v11-t-a-compressed-bulk-got-a-429-for-ever.md)
+- [A get through an alias took the routing of a hidden index](v11-t-a-get-took-a-hidden-indexs-routing.md)
 - [A long question with `fuzziness` was refused](v11-t-a-long-question-with-typos-was-refused.md)
 - [A planned restart cut off the answer to a large bulk](v11-t-a-restart-cuts-off-a-large-answer.md)
 - [A drain cut off a client that was reading steadily](v11-t-a-drain-cut-off-a-steady-reader.md)
 - [A steady upload used up its default timeout](v11-t-a-slow-upload-used-up-its-timeout.md)
 - [A document that was too large got a 429 for ever](v11-t-an-oversized-document-was-retried-for-ever.md)
+- [The chunks of a thousand documents never got cells](v11-t-chunks-of-few-documents-got-no-cells.md)
 - [Hibernate Search rejected the index that it had made](v11-t-hibernate-rejected-its-own-index.md)
 - [Dates that Java prints were refused, or came back unreadable](v11-t-javas-dates-were-refused.md)
 - [Java's client got a 500 for a write by a query after a minute (open)](v11-t-javas-minute-ended-a-write-by-a-query.md)
+- [The multi-fields of completions and points read their parent's JSON (open)](v11-t-multi-fields-read-their-parents-json.md)
 - [Patterns of `_source` spelt out the keys of a hidden object](v11-t-patterns-spelt-out-hidden-keys.md)
 - [A salvage read nothing of a copy whose manifest was damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
 - [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)

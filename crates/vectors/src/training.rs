@@ -84,7 +84,12 @@ impl Policy {
 impl Training {
     /// What share of the members the sample is to have.
     pub fn share(&self) -> f64 {
-        ((self.cells * SAMPLES_FOR_A_CELL) as f64 / self.members.max(1) as f64).min(1.0)
+        self.share_of(self.members)
+    }
+
+    /// Likewise of so many.
+    pub fn share_of(&self, all: u64) -> f64 {
+        ((self.cells * SAMPLES_FOR_A_CELL) as f64 / all.max(1) as f64).min(1.0)
     }
 
     /// It may be somewhat larger than that, but no larger than this.

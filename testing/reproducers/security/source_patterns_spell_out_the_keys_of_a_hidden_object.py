@@ -9,6 +9,7 @@ The parent that the first kept for a hidden member stays behind, empty. In OpenS
 Control: the whole document, its mapping and a `fields` show nothing of them, and a pattern that fits nothing gives `{}`.
 """
 import string
+
 from flags_and_keys import *
 
 BIDDERS = {"bob@private", "eve@rival"}

@@ -150,3 +150,32 @@ fn they_do_if_their_codes_cannot_tell_them_apart() {
         assert_eq!(catalogue.missed(&client, 0..6000, &pin(&client)), [0]);
     }
 }
+
+#[test]
+fn a_few_documents_with_many_vectors_get_cells() {
+    let (server, catalogue) =
+        (Server::start(), Catalogue { offset: 0, dimension: 16, in_a_category: 100, pictures: Some(|_| 100) });
+    let client = server.client();
+    catalogue.create(&client);
+    catalogue.load(&client, 0..500);
+    catalogue.assert_found_until_settled(&client, 0..500);
+    assert!(state(&client)["longest_cell"].as_u64() < Some(3000) && state(&client)["cells"].as_u64() > Some(50));
+    let knn = json!({"knn": {"pictures.look": {"vector": catalogue.vector(7, 7), "k": 1}}});
+    let search = json!({"query": {"nested": {"path": "pictures", "query": knn}}, "profile": true, "_source": false});
+    let profile = client.post("/shop/_search", search).ok()["profile"].take();
+    assert!(profile["documents_checked"].as_u64().unwrap() < 200, "{profile}");
+}
+
+#[test]
+fn the_cells_settle_though_a_few_documents_have_very_many_equal_vectors() {
+    let (server, catalogue) =
+        (Server::start(), Catalogue { offset: 0, dimension: 16, in_a_category: 4000, pictures: Some(|_| 1) });
+    let client = server.client();
+    catalogue.create(&client);
+    catalogue.load(&client, 0..4000);
+    for id in 0..8 {
+        let pictures = vec![json!({"look": catalogue.vector(0, 0)}); 1024];
+        client.put(&format!("/shop/_doc/same{id}?timeout=60s"), json!({"pictures": pictures})).ok();
+    }
+    wait_until("the cells have settled", || matches!(state(&client), it if it["cells"] != 0 && it["backlog"] == 0));
+}

@@ -10,7 +10,8 @@ use super::refiling::empty_cells;
 use crate::{Gateway, ReadOptions, Reader};
 use epochal_compat::ClusterVersion;
 use epochal_model::{
-    Cell, Change, Epoch, Error, Expect, FieldId, Index, IndexId, Seq, Space, Term, VectorExtras, Write, codebook_id,
+    Cell, Change, Epoch, Error, Expect, FieldId, Filing, Index, IndexId, Seq, Space, Term, VectorExtras, Write,
+    codebook_id,
 };
 use epochal_platform::in_proportion_to;
 use epochal_vectors::{MIN_CELL_SIZE, Point, Policy, Region, Training};
@@ -88,7 +89,7 @@ pub struct CodebookState {
     pub vectors: u64,
     /// The cells that take new vectors.
     pub cells: usize,
-    /// The most vectors that any cell has. Here and in the backlog, those of one document in one cell count as one.
+    /// The most vectors that any cell has.
     pub longest_cell: u64,
     /// The vectors that are to be moved to other cells. Searches find them meanwhile, but read more codes.
     pub backlog: u64,
@@ -103,6 +104,8 @@ struct Survey {
     has_lanes: bool,
     /// In documents, however many lanes those take.
     lengths: BTreeMap<Cell, u64>,
+    /// The same in vectors.
+    vectors: BTreeMap<Cell, u64>,
     policy: Policy,
     /// The cells that are to be emptied, and have any vector.
     leaving: Vec<Cell>,
@@ -118,30 +121,37 @@ impl Survey {
             (&edition.codebook, of.is_nested && reader.cluster_version() >= ClusterVersion::V11);
         let cells = Vec::from_iter(codebook.cells().chain(of.is_nested.then_some(Cell::FIRST_OF_OBJECTS)));
         let lengths = reader.cell_lengths(&index, of.field, &cells).await?;
-        // A document counts once in a cell, however many vectors it has. While there are few cells, that hides their need to grow.
-        let least_size = host.limit(MIN_CELL_SIZE as usize >> u8::from(of.is_nested)).max(SMALLEST_CELL) as u32;
-        let policy = Policy::new(lengths.iter().sum(), least_size, of.dimension, host.memory() / PARTS_OF_MEMORY);
         let lengths = BTreeMap::from_iter(cells.into_iter().zip(lengths));
+        let mut vectors = lengths.clone();
+        if has_lanes {
+            let cells =
+                Vec::from_iter(lengths.iter().filter(|&(&cell, &it)| cell != Cell::FIRST && it > 0).map(|it| *it.0));
+            let further = reader.vectors_in_further_lanes(&index, of.field, &cells).await?;
+            vectors.extend(cells.into_iter().zip(further).map(|(cell, further)| (cell, lengths[&cell] + further)));
+        }
+        // A search counts a document once in a cell, however many vectors it has there.
+        let least_size = host.limit(MIN_CELL_SIZE as usize >> u8::from(of.is_nested)).max(SMALLEST_CELL) as u32;
+        let policy = Policy::new(vectors.values().sum(), least_size, of.dimension, host.memory() / PARTS_OF_MEMORY);
 
         let first = of.first_cells().iter().copied().filter(|_| !codebook.open().is_empty());
         let retired = codebook.retired().iter().flat_map(|region| &region.cells).copied();
         let leaving = Vec::from_iter(retired.chain(first).filter(|cell| lengths[cell] > 0));
-        let waiting = leaving.iter().map(|cell| lengths[cell]).sum();
+        let waiting = leaving.iter().map(|cell| vectors[cell]).sum();
         let outdated = if has_lanes { edition.open_without_lanes() } else { 0 };
         let of_regions = codebook.open().iter().enumerate().filter_map(|(place, region)| {
-            let own = Vec::from_iter(region.cells.iter().map(|cell| lengths[cell]));
+            let own = Vec::from_iter(region.cells.iter().map(|cell| vectors[cell]));
             let anew = (place < outdated).then(|| policy.training(own.iter().sum()));
             Some((Some(place), anew.or_else(|| policy.for_region(region, &own, waiting))?))
         });
-        let in_first = of.first_cells().iter().map(|cell| lengths[cell]).sum();
+        let in_first = of.first_cells().iter().map(|cell| vectors[cell]).sum();
         let of_first = policy.for_first_cell(codebook, in_first).map(|training| (None, training));
         let mut due = Vec::from_iter(of_regions.chain(of_first));
         due.sort_by_key(|(_, training)| training.members);
-        Ok(Survey { index, epoch: reader.epoch(), edition, has_lanes, lengths, policy, leaving, due })
+        Ok(Survey { index, epoch: reader.epoch(), edition, has_lanes, lengths, vectors, policy, leaving, due })
     }
 
     fn backlog(&self) -> u64 {
-        let leaving = self.leaving.iter().map(|cell| self.lengths[cell]);
+        let leaving = self.leaving.iter().map(|cell| self.vectors[cell]);
         leaving.chain(self.due.iter().map(|(_, training)| training.members)).sum()
     }
 }
@@ -153,12 +163,8 @@ impl Reader {
         let mut states = Vec::new();
         for of in Tended::all_of(index) {
             let survey = Survey::take(self, of).await?;
-            let (lengths, open) = (survey.lengths.values().copied(), survey.edition.codebook.open());
-            let (mut vectors, longest_cell) = (lengths.clone().sum(), lengths.max().unwrap_or(0));
-            if survey.has_lanes {
-                let cells = Vec::from_iter(survey.lengths.keys().copied().filter(|&cell| cell != Cell::FIRST));
-                vectors += self.vectors_in_further_lanes(index, of.field, &cells).await?;
-            }
+            let (each, open) = (survey.vectors.values().copied(), survey.edition.codebook.open());
+            let (vectors, longest_cell) = (each.clone().sum(), each.max().unwrap_or(0));
             let cells = open.iter().map(|region| region.cells.len()).sum();
             states.push((of.field, CodebookState { vectors, cells, longest_cell, backlog: survey.backlog() }));
         }
@@ -231,7 +237,7 @@ async fn look_at(gateway: &Gateway, of: Tended, failing_since: Option<Instant>) 
 /// Gives the epoch that it looked at, unless more should be done at once. After a failure, nothing is trained while vectors wait.
 async fn round(gateway: &Gateway, of: Tended, has_failed: bool) -> Result<Option<Epoch>, Error> {
     let survey = gateway.read(Tended::FRESH, |reader| async move { Survey::take(&reader, of).await }).await?.value;
-    let Survey { index, epoch, edition, has_lanes, lengths, policy, leaving, due } = &survey;
+    let Survey { index, epoch, edition, has_lanes, lengths, policy, leaving, due, .. } = &survey;
     let dropped = edition.droppable(*epoch, |cell| lengths[&cell] == 0);
     let next = due.last().filter(|_| !has_failed || leaving.is_empty());
     let mut leaving = leaving.clone();
@@ -278,8 +284,10 @@ async fn train(
     if training.cells == 0 {
         return Ok(Vec::new());
     }
-    // A slot is a hash of the id, so those of a range are a fair sample.
-    let slots = 0..=((256.0 * training.share()).ceil() - 1.0) as u8;
+    // A slot is a hash of the id, so those of a range are a fair sample. Where a document has many vectors, more documents give fewer each.
+    let documents = cells.iter().map(|cell| survey.lengths[cell]).sum::<u64>();
+    let slots = (256.0 * training.share_of(documents)).ceil();
+    let (share_of_each, slots) = (training.share() * 256.0 / slots, 0..=(slots - 1.0) as u8);
     let (account, slots) = (gateway.pool().open(), &slots);
     account.charge(training.bytes(of.dimension))?;
     let sample = |reader: Reader| async move {
@@ -292,28 +300,36 @@ async fn train(
             let hits = &unread[..at_once.min(unread.len())];
             let each = reader.vectors_of(&index, hits, of.field, of.vectors_at_once() * of.dimension).await?;
             (unread, at_once) = (&unread[each.len()..], of.vectors_at_once().min(2 * each.len()));
-            for vectors in each {
+            for (hit, vectors) in hits.iter().zip(each) {
                 // The document's other vectors may belong anywhere.
-                let cell_of = |point: &Point| survey.edition.codebook.file(of.space, point, &[]).0;
-                let points = vectors
-                    .chunks(of.dimension)
-                    .map(Point::new)
-                    .filter(|it| !of.is_nested || cells.contains(&cell_of(it)));
-                in_proportion_to(WORK_FOR_A_DIMENSION * vectors.len(), || {
-                    sample.extend(points.take(cells.len().max(2)))
-                });
+                let is_member = |point: &Point| cells.contains(&survey.edition.codebook.file(of.space, point, &[]).0);
+                let lots = (0..).map(|place: u64| lot_of(&[hit.seq, place].map(u64::to_le_bytes).concat()));
+                let drawn =
+                    lots.zip(vectors.chunks(of.dimension)).filter(|(lot, _)| !of.is_nested || *lot < share_of_each);
+                let points = drawn.map(|(lot, vector)| (lot, Point::new(vector)));
+                let points = points.filter(|(_, point)| !of.is_nested || is_member(point));
+                let room = training.max_sample().saturating_sub(sample.len());
+                in_proportion_to(WORK_FOR_A_DIMENSION * vectors.len(), || sample.extend(points.take(room)));
             }
             if sample.len() >= training.max_sample() {
                 break;
             }
             reader.give_way(1).await?;
         }
-        Ok(sample)
+        if of.is_nested {
+            sample.sort_by(|a, b| a.0.total_cmp(&b.0));
+        }
+        Ok(Vec::from_iter(sample.into_iter().map(|(_, point)| point)))
     };
     let sample = gateway.read(Tended::FRESH, sample).await?.value;
     let mut namer = Namer::new(survey, of.field);
     let run = move || training.run(of.space, &sample, |cells| namer.name(cells));
     Ok(gateway.0.host.background(run).await)
+}
+
+/// From 0 to 1, by a hash.
+fn lot_of(name: &[u8]) -> f64 {
+    f64::from(Filing::hash_of(name) as u32) / 2f64.powi(32)
 }
 
 /// Gives new cells the lowest numbers that are free, and each region one shard. A search then asks fewer groups.

@@ -36,7 +36,7 @@ impl Reader {
 
     /// The routing of a get from the one index of a name.
     pub fn routing<'a>(&'a self, name: &str, index: &Index, given: Option<&'a str>) -> Result<Option<&'a str>, Error> {
-        let find = || self.catalog.aliases_at(self.epoch).find(|(alias, _)| alias.name == name);
+        let find = || self.catalog.aliases_at(self.epoch).find(|(alias, id)| alias.name == name && *id == index.id);
         let of_alias =
             (name != index.name).then(find).flatten().and_then(|(alias, _)| alias.index_routing.0.as_deref());
         routing(name, index, of_alias, given)

@@ -33,13 +33,13 @@ impl Reader {
         lengths
     }
 
-    /// How many more they have, beyond one of each document.
+    /// How many more each has, beyond one of each document.
     pub(crate) async fn vectors_in_further_lanes(
         &self,
         index: &Index,
         field: FieldId,
         cells: &[Cell],
-    ) -> Result<u64, Error> {
+    ) -> Result<Vec<u64>, Error> {
         let (groups, estimates) = (IndexAtEpoch::new(self, index, None), self.gateway.lengths.estimates());
         let count = Box::pin(epochal_search::vectors_in_further_lanes(&groups, estimates, index, field, cells)).await;
         self.attempt.timeline.discard();

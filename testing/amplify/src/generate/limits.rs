@@ -5,8 +5,9 @@
 use super::dice::{Dice, joined, list};
 use super::{Draft, Kind, SETUP_TIMEOUT, read, write};
 
-/// Of a bulk that a node of the least `--memory` applies whole, and of one that it applies in instalments.
+/// Of a bulk that a node of the least `--memory` takes. It goes in instalments only if it is costly.
 const BULK_ROOM: usize = 6 << 20;
+/// Of one that does so for its size, which takes a node of 1G.
 const INSTALMENTS_ROOM: usize = 11 << 20;
 const SEARCHES: usize = 6;
 
@@ -247,11 +248,11 @@ fn instalments(dice: &mut Dice, _: &str) -> Told {
     let definition =
         format!(r#"{{"mappings":{{"properties":{{"title":{{"type":"{kind}"}},"kind":{{"type":"keyword"}}}}}}}}"#);
     let words = if items > 2000 { 1 } else { words };
-    let mut bulk = String::new();
+    let (mut bulk, room) = (String::new(), dice.pick(&[BULK_ROOM, INSTALMENTS_ROOM]));
     for item in 0..items {
         let (id, title) = (item / repeats, joined(words, " ", |_| word(dice.below(17_000))));
         let lines = format!("{{\"index\":{{\"_id\":{id}}}}}\n{{\"title\":\"{title}\"}}\n");
-        if bulk.len() + lines.len() > INSTALMENTS_ROOM {
+        if bulk.len() + lines.len() > room {
             break;
         }
         bulk += &lines;

@@ -27,6 +27,8 @@ const MEMORY_FOR_A_CANDIDATE: usize = 256;
 const MEMORY_FOR_A_CELL: usize = 512;
 /// One search reads no more, since each of its steps holds all of their lists.
 const MAX_CELLS_AT_ONCE: usize = 2048;
+/// Not all of a few documents are compared if they are in more cells than this, each counted by itself. They have at least as many vectors.
+const MAX_EXHAUSTIVE_NESTED: u64 = 4096;
 const UNCODED_AT_ONCE: usize = 4096;
 
 /// What to look for.
@@ -39,8 +41,10 @@ pub(super) struct Wanted<'a> {
     pub breadth: f64,
     /// The rings go on until they have so many matches.
     pub min_matches: usize,
-    /// If the filter leaves no more documents, all are candidates.
+    /// If the filter leaves no more documents, all are candidates, unless they have very many nested vectors.
     pub max_exhaustive: usize,
+    /// So many are compared in any case.
+    pub min_compared: usize,
     /// How many candidates to begin with.
     pub page: usize,
 }
@@ -130,10 +134,10 @@ impl<'a> Candidates<'a> {
         if is_counted {
             let narrow = if has_lists && !codebook.open().is_empty() { few.max(Rings::narrow(codebook)) } else { few };
             let count = count_of(&searcher.search(&Search { count_up_to: narrow, ..this.of_filter(0) }).await?);
-            if count <= few {
+            if count <= few && !(has_lanes && this.have_many_vectors(searcher, codebook, count).await?) {
                 return this.list_all(searcher).await;
             }
-            is_narrow = count <= narrow;
+            is_narrow = has_lists && count <= narrow;
         }
 
         let rings = Rings::new(codebook, wanted.target.space, wanted.point, wanted.breadth, wanted.min_matches as u64);
@@ -180,6 +184,18 @@ impl<'a> Candidates<'a> {
             this.read_further_lanes(searcher).await?;
         }
         Ok(this)
+    }
+
+    /// Whether the so many documents that the filter leaves have too many nested vectors to compare them all.
+    async fn have_many_vectors(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        codebook: &Codebook,
+        documents: u64,
+    ) -> Result<bool, Error> {
+        let may_have = documents > self.wanted.min_compared as u64
+            && documents * codebook.cells().count() as u64 > MAX_EXHAUSTIVE_NESTED;
+        Ok(may_have && self.census(searcher).await?.values().sum::<u64>() > MAX_EXHAUSTIVE_NESTED)
     }
 
     async fn read_further_lanes(&mut self, searcher: &Searcher<'_, impl Groups>) -> Result<(), Error> {

@@ -6,6 +6,7 @@ use epochal_model::{Cell, Error, FieldId};
 /// A lane is empty if an earlier one is, so only these are counted. Few cells need the second round.
 const ROUNDS: [&[u32]; 2] = [&[1, 2, 4, 8], &[16, 32, 64, 128, 256, 512]];
 const MEMORY_FOR_A_LANE: usize = 128;
+const LANES_AT_ONCE: usize = 16 << 10;
 
 impl<G: Groups> Searcher<'_, G> {
     /// For each of some cells, a number of lanes beyond which all are empty. It is less than twice of those that are not.
@@ -23,11 +24,24 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(lanes)
     }
 
-    /// How many vectors some cells have beyond their first lanes.
-    pub(in super::super) async fn count_in_further_lanes(&self, field: FieldId, cells: &[Cell]) -> Result<u64, Error> {
-        let lanes = self.count_lanes(field, cells).await?.into_iter().zip(cells);
-        let further = Vec::from_iter(lanes.flat_map(|(lanes, cell)| (1..lanes).map(|lane| cell.lane(lane))));
-        Ok(self.lengths_of(field, &further).await?.into_iter().sum())
+    /// How many vectors each of some cells has beyond its first lane.
+    pub(in super::super) async fn count_in_further_lanes(
+        &self,
+        field: FieldId,
+        cells: &[Cell],
+    ) -> Result<Vec<u64>, Error> {
+        let (lanes, mut counts) = (self.count_lanes(field, cells).await?, vec![0; cells.len()]);
+        let mut further =
+            lanes.into_iter().enumerate().flat_map(|(place, lanes)| (1..lanes).map(move |it| (place, it)));
+        loop {
+            let some = Vec::from_iter(further.by_ref().take(LANES_AT_ONCE));
+            if some.is_empty() {
+                return Ok(counts);
+            }
+            let lengths =
+                self.lengths_of(field, &Vec::from_iter(some.iter().map(|&(place, it)| cells[place].lane(it)))).await?;
+            some.into_iter().zip(lengths).for_each(|((place, _), length)| counts[place] += length);
+        }
     }
 
     pub(super) async fn lengths_of(&self, field: FieldId, cells: &[Cell]) -> Result<Vec<u64>, Error> {

@@ -176,6 +176,7 @@ impl<G: Groups> Searcher<'_, G> {
             breadth: f64::from(nearest.breadth) * (k as f64 / USUAL_K).max(1.0).sqrt().sqrt(),
             min_matches: 2 * min_compared + 1,
             max_exhaustive: min_compared.max(if may_compare_all { few.min(MAX_EXHAUSTIVE) } else { 0 }),
+            min_compared,
             // A second page takes a second scan, so the first has as many as nearly every search compares.
             page: most.min(2 * min_compared),
         };
