@@ -18,7 +18,7 @@ A copy's members are new processes. So its ballot has a tenure for c1's seat tha
 | Its ballot has the very tenures of both peers | Its log is no copy's, so it no longer sets that aside. |
 
 `vetting.rs` now has copies that were made at any entry, with any vacancy, peers that restart or take no part, ballots, and the three rules of the last fix.
-It holds with two restarts, two claims and four entries, in about 5 million states with stamps and 4 million without.
+It holds with two restarts, two claims and four entries, in about 5 million states with stamps and 4 million without. Within those bounds the tenures make the first of the three rules needless. Wider ones were not run to their end.
 
 ## What the model found in the drafts
 

@@ -118,6 +118,8 @@ pub struct Context {
     pub holders: watch::Sender<Holders>,
     pub tenure_file: TenureFile,
     pub courier: Courier,
+    /// See [`StateMachine::neighbours`](crate::StateMachine::neighbours).
+    pub neighbours: Box<dyn Fn(usize) -> Vec<Peer> + Send + Sync>,
 }
 
 impl Context {

@@ -109,6 +109,10 @@ impl<S: StateMachine> Consensus<S> {
             holders: Default::default(),
             tenure_file: Default::default(),
             courier: Default::default(),
+            neighbours: Box::new({
+                let machine = machine.clone();
+                move |seat| machine.neighbours(seat)
+            }),
         });
         let (events, inbox) = Inbox::serve(&context);
         let holders = context.holders.subscribe();

@@ -28,6 +28,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Says that all which was committed before this process took part under this tenure has been applied.
     fn note_tenure(&self, _: Tenure) {}
 
+    /// A few other nodes that would be lost together with the replica at this place among the peers.
+    fn neighbours(&self, _place: usize) -> Vec<Peer> {
+        Vec::new()
+    }
+
     /// Fails if this build must not apply any more, as after a command that changes the rules. The replica then stops.
     fn check(&self) -> io::Result<()> {
         Ok(())

@@ -29,8 +29,8 @@ pub const STALLED_DISK_TICKS: u64 = 160;
 /// A replica whose seat is vacant cannot stand in for another until both have given it back. So a stall should not cost it
 /// its seat. But until the seat is vacant, no other replica can restart. One that cannot be connected to is not waited for.
 pub const VACATE_AFTER: Duration = Duration::from_secs(3);
-/// One whose machine takes connections while its process stands still keeps its seat this many times as long.
-pub const FROZEN_PATIENCE: u32 = 5;
+/// One whose process stands still, while its machine and its zone answer, keeps its seat this many times as long.
+pub const FROZEN_PATIENCE: u32 = 10;
 /// A process that takes longer to answer may lose its seat to another machine with its address. A member that returns from a
 /// power cut waits this long.
 pub const KNOCK_TIMEOUT: Duration = Duration::from_millis(250);

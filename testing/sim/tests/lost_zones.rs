@@ -161,6 +161,36 @@ fn a_gateway_that_has_never_had_a_majority_makes_up_no_watermark_or_version() {
     });
 }
 
+#[test]
+fn a_frozen_member_whose_zone_runs_keeps_its_seat_and_stands_in_once_it_wakes() {
+    for seed in 0..6 {
+        Simulation::run(seed, Shape::new(["gc dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let [frozen, dying, survivor] = [0, 1, 2].map(|place| (seed as usize + place) % 3 * 2);
+            let stall = cluster.impose(&[frozen], &[Frozen]);
+            sleep(25 * SECOND).await;
+            let _dead = cluster.impose(&[dying], &[Down]);
+            cluster.lift(stall);
+            sleep(10 * SECOND).await;
+            simulation.client().write(survivor).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn it_loses_its_seat_after_half_a_minute_or_with_its_zone() {
+    for (seed, is_zone_lost) in (0..6).zip([false, true].into_iter().cycle()) {
+        Simulation::run(seed, Shape::new(["gc dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let _stall = cluster.impose(&LOST[..1], &[Frozen]);
+            sleep(if is_zone_lost { 10 } else { 30 } * SECOND).await;
+            let _outage = is_zone_lost.then(|| cluster.impose(&LOST[1..], &[Frozen]));
+            sleep(4 * SECOND).await;
+            cluster.strike(0).kill();
+            sleep(10 * SECOND).await;
+            simulation.client().write(2).await.unwrap();
+        });
+    }
+}
+
 /// journal/bugs/v8-a-vacant-seat-cannot-stand-in.md says why this is open.
 #[test]
 #[should_panic(expected = "two sound members take writes")]

@@ -91,36 +91,6 @@ fn a_copy_of_a_disk_from_an_earlier_vacancy_excuses_no_peer() {
 }
 
 #[test]
-fn a_frozen_replica_keeps_its_seat_for_longer_and_stands_in_once_it_wakes() {
-    check(3, async |cluster| {
-        let [leader, follower, frozen] = cluster.line().await;
-        cluster.machines[frozen].freeze();
-        cluster.holds(4 * VACATE_AFTER, "the seat is kept", || cluster.seating(leader) == Seating::Full).await;
-        cluster.machines[follower].kill();
-        cluster.machines[frozen].thaw();
-        cluster.commit(3).await;
-
-        cluster.start(follower).await;
-        cluster.converge().await;
-        cluster.machines[frozen].freeze();
-        sleep(6 * VACATE_AFTER).await;
-        assert_eq!(cluster.seating(leader), Seating::Vacant(frozen));
-    });
-}
-
-#[test]
-fn a_frozen_replica_whose_machine_is_then_lost_is_waited_for_no_longer() {
-    check(3, async |cluster| {
-        let [leader, follower, frozen] = cluster.line().await;
-        cluster.machines[frozen].freeze();
-        sleep(VACATE_AFTER + SECOND).await;
-        [leader, follower].into_iter().for_each(|survivor| cluster.separate(frozen, survivor));
-        sleep(2 * SECOND).await;
-        assert_eq!(cluster.seating(leader), Seating::Vacant(frozen));
-    });
-}
-
-#[test]
 fn one_bad_link_costs_no_seat() {
     check(3, async |cluster| {
         let [leader, _, remote] = cluster.line().await;

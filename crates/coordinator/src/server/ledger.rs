@@ -15,6 +15,8 @@ use tokio::{sync::watch, time::timeout};
 
 /// How long a request may wait here for something to happen, before it is told to ask again.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
+/// So many nodes of a silent member's zone are asked whether that still runs.
+const MAX_NEIGHBOURS: usize = 3;
 
 /// The state, and a way to wait for it to change.
 #[derive(Default)]
@@ -185,6 +187,14 @@ impl StateMachine for Ledger {
                 at.rejoined_at = at.rejoined_at.map(|epoch| epoch.max(at.sealed));
             }
         });
+    }
+
+    fn neighbours(&self, seat: usize) -> Vec<Peer> {
+        let roster = self.state.lock().roster.clone();
+        let Some(&holder) = roster.seats.get(&seat) else { return Vec::new() };
+        let zone = &roster.member(holder).zone;
+        let others = roster.members().filter(|&(node, it)| node != holder && it.zone == *zone && !roster.is_lost(node));
+        others.take(MAX_NEIGHBOURS).map(|(node, _)| roster.peer(node).clone()).collect()
     }
 
     /// A member takes part before it registers. So one that went back just as an upgrade was finished gets here.

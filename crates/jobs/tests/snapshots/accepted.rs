@@ -217,9 +217,9 @@ fn check(version: ClusterVersion, threads: &[Thread]) {
             }
             let story = async |follower: &Rig| {
                 if build != Supported::BUILD {
-                follower.upgrade().await;
-            }
-            follow(follower, json!({})).await;
+                    follower.upgrade().await;
+                }
+                follow(follower, json!({})).await;
                 await_sync(source, follower).await;
                 accepted += play(source, late).await;
                 assert_alike(source, follower, "the history").await;
