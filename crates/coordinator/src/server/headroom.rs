@@ -13,9 +13,18 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// A node tells its headroom three times in this long.
 const MAX_SILENCE: Duration = Duration::from_secs(6);
 
-/// When each node last told its headroom, and what that was.
+/// Every node asks, and an answer takes a look at every group. So it serves others too, for this long for each group.
+const LASTS_FOR_A_GROUP: Duration = Duration::from_millis(2);
+/// But not a node that has lost more than one part in so many of its own headroom, or has gained that.
+const PARTS: u64 = 16;
+
 #[derive(Default)]
-pub(super) struct Headrooms(Mutex<BTreeMap<NodeId, (Duration, u64)>>);
+pub(super) struct Headrooms {
+    /// When each node last told its headroom, and what that was.
+    told: Mutex<BTreeMap<NodeId, (Duration, u64)>>,
+    /// The last answer, and until when it holds.
+    answer: Mutex<Option<(Headroom, Duration)>>,
+}
 
 impl Coordinator {
     pub(super) async fn share_headroom(
@@ -23,10 +32,20 @@ impl Coordinator {
         ShareHeadroom { node, bytes }: ShareHeadroom,
     ) -> Option<Headroom> {
         let now = self.host.now();
+        let before = self.headrooms.told.lock().insert(node, (now, bytes));
+        let is_news = before.is_none_or(|(_, before)| before.abs_diff(bytes) > before / PARTS);
+        let mut answer = self.headrooms.answer.lock();
+        if is_news || answer.is_none_or(|(_, until)| now >= until) {
+            let groups = self.ledger.state.lock().roster.layout.as_ref().map_or(0, |it| it.group_ids().count());
+            *answer = self.headroom(now).map(|headroom| (headroom, now + LASTS_FOR_A_GROUP * groups as u32));
+        }
+        answer.map(|(headroom, _)| headroom)
+    }
+
+    fn headroom(&self, now: Duration) -> Option<Headroom> {
         let state = self.ledger.state.lock();
         let quorum = self.quorum.lock();
-        let mut told = self.headrooms.0.lock();
-        told.insert(node, (now, bytes));
+        let told = self.headrooms.told.lock();
         let at_best = |node: &NodeId| told.get(node).map_or(u64::MAX, |&(_, bytes)| bytes);
 
         // Members get no feeds, and little else from a write, so it matters only whether they have any room.
