@@ -22,14 +22,19 @@ pub mod scheduler {
     /// Some round trips to another zone.
     pub const BUSY: Duration = Duration::from_millis(8);
     pub const OVERLOADED: Duration = Duration::from_millis(40);
-    /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and
-    /// then refuses searches whichever groups they need.
-    pub const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+    /// Such a line is looked at after each span. One whose shortest wait has fallen to this share since the last drains by itself.
+    pub const SPAN: Duration = Duration::from_millis(500);
+    pub const DRAINING: f64 = 0.95;
+    /// Any other is an overload after two spans if the wait has stayed above this, and otherwise after so many.
+    /// A gateway takes longer to find an overload, and then refuses searches whichever groups they need.
+    pub const LONG_WAIT: Duration = Duration::from_millis(150);
+    pub const SPANS_IF_MILD: u32 = 4;
     /// A few clients that each wait for their last answer make a line of at most so many steps. It stands, but never grows.
     pub const SHORT_LINE: usize = 8;
     /// A line of so much work is an overload at once. Much more, and those at its end would time out half done.
     pub const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
-    /// The overload is over once nothing has been refused for this long.
+    /// The overload is over once nothing has been refused for this long, or so many more steps have found a short line than a long one.
+    pub const CALM_STEPS: u32 = 64;
     pub const RECOVERY: Duration = Duration::from_secs(1);
     /// A step is meant to pause twenty times as often.
     pub const SLOW_STRETCH: Duration = Duration::from_millis(5);

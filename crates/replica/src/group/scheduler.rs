@@ -11,19 +11,21 @@
 //!   a long one, but only those that come soon after it: it is slowed by at most that multiple, and never starved.
 //!
 //! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at
-//! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
+//! another replica. Above [`OVERLOADED`], in a line that [stands](overload), it is refused, as in CoDel, before any work has gone into it.
 //!
 //! That is for those who make the work. A step whose origin is light, by the [`shares`], is *spared* so long a line:
 //! it is taken on, and goes ahead of the others. But a flood can pass for light by ever new shapes. So light clients go
 //! before light shapes, as cheap shapes do, and the spared never have all the turns.
 
+mod overload;
 mod shares;
 
+use crate::group::scheduler::overload::Overload;
 use crate::group::scheduler::shares::Shares;
 use crate::tuning::scheduler::{
     BURST, BURST_SPAN, BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, MAX_SPARED_IN_A_ROW, MAX_SPARED_WORK,
-    OVERLOADED, OVERLOADED_FOR, PAUSES_PER_YIELD, RECOVERY, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH,
-    SLOWDOWN, WAITING_FOR_THE_DISK,
+    OVERLOADED, PAUSES_PER_YIELD, SHORT_LINE, SLOTS_PER_WORKER, SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+    WAITING_FOR_THE_DISK,
 };
 use epochal_platform::{TimeTaken, paging::is_memory_far_short};
 use epochal_routes::messages::{Insistence, Origin};
@@ -67,9 +69,7 @@ struct State {
     /// How many spared steps have been called since any other was.
     spared_in_a_row: u32,
     arrivals: u64,
-    /// Since when every step has had to wait for longer than [`OVERLOADED`].
-    standing_since: Option<Instant>,
-    refusing_until: Option<Instant>,
+    overload: Overload,
     slow_until: Option<Instant>,
     nearly_slow: Burst,
     /// Until then, some workers are kept free of steps.
@@ -131,8 +131,7 @@ impl Scheduler {
             taken_slots: 0,
             queues: Default::default(),
             arrivals: 0,
-            standing_since: None,
-            refusing_until: None,
+            overload: Overload::default(),
             slow_until: None,
             nearly_slow: Burst::default(),
             costly_until: None,
@@ -151,7 +150,7 @@ impl Scheduler {
         let mut state = self.0.lock();
         let mut wait = state.expected_wait(class, now);
         let queued_work = state.queued_work(class);
-        let is_overloaded = queued_work > MAX_QUEUED_WORK || state.refusing_until.is_some_and(|until| now < until);
+        let is_overloaded = queued_work > MAX_QUEUED_WORK || state.overload.holds(now);
         if is_overloaded {
             // In a flood, very many steps can line up before the first of them is overdue.
             wait = wait.max(queued_work);
@@ -161,8 +160,8 @@ impl Scheduler {
             Insistence::UnlessOverloaded => is_overloaded && wait > OVERLOADED,
             Insistence::Always => false,
         };
-        if is_overloaded && wait > OVERLOADED {
-            state.refusing_until = Some(now + RECOVERY);
+        if is_overloaded {
+            state.overload.note_arrival(wait, now);
         }
         let expected = state.shares.expect(origin, state.mean_work[class as usize]);
         let is_long = wait.max(queued_work) > OVERLOADED;
@@ -297,8 +296,7 @@ impl State {
             };
             let spared = self.first_spared().filter(|_| self.spared_in_a_row < MAX_SPARED_IN_A_ROW || other.is_none());
             let Some(class) = spared.or(other) else {
-                self.standing_since = None;
-                return;
+                return self.overload.note_short_line();
             };
             self.spared_in_a_row = if spared.is_some() { self.spared_in_a_row.saturating_add(1) } else { 0 };
             self.watch_for_overload(Instant::now());
@@ -310,10 +308,9 @@ impl State {
 
     fn watch_for_overload(&mut self, now: Instant) {
         let waiting: usize = self.queues.iter().map(BTreeMap::len).sum();
-        if waiting <= SHORT_LINE || self.expected_wait(Class::Pass, now) <= OVERLOADED {
-            self.standing_since = None;
-        } else if now - *self.standing_since.get_or_insert(now) >= OVERLOADED_FOR {
-            self.refusing_until = Some(now + RECOVERY);
+        match self.expected_wait(Class::Pass, now) {
+            wait if waiting > SHORT_LINE && wait > OVERLOADED => self.overload.note_long_line(wait, now),
+            _ => self.overload.note_short_line(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One worker, whose slots stand for cores: a step "runs" by sleeping while it has one.
 
 use super::*;
+use crate::tuning::scheduler::RECOVERY;
 use futures::FutureExt;
 use futures::future::{join, join_all, join3};
 use std::sync::Arc;
@@ -253,6 +254,46 @@ fn a_burst_is_sent_elsewhere_but_not_refused() {
         };
         let outcomes = join(offer(&scheduler, 200, Duration::ZERO), meanwhile).await.0;
         assert!(outcomes.iter().all(Option::is_some));
+    });
+}
+
+/// Stands for a host that takes all of the node's cores for a while.
+async fn hiccup(scheduler: &Scheduler, length: Duration) {
+    let _slots = join_all((0..2).map(|_| scheduler.acquire(Class::LightClient, Instant::now()))).await;
+    sleep(length).await;
+}
+
+#[test]
+fn a_busy_node_refuses_nothing_while_it_works_off_a_hiccup() {
+    play(async |scheduler| {
+        let hiccups = async {
+            for _ in 0..3 {
+                sleep(2500 * MILLI).await;
+                hiccup(&scheduler, 400 * MILLI).await;
+            }
+        };
+        assert!(join(offer(&scheduler, 4400, 5 * MILLI / 2), hiccups).await.0.iter().all(Option::is_some));
+    });
+}
+
+#[test]
+fn hiccups_do_not_prolong_an_overload_that_is_over() {
+    play(async |scheduler| {
+        let traffic = async {
+            let flood = join(offer(&scheduler, 6000, MILLI), async {
+                sleep(6000 * MILLI).await;
+                offer(&scheduler, 2000, 4 * MILLI).await
+            });
+            let (flood, later) = flood.await;
+            assert!(flood.iter().any(Option::is_none) && later[500..].iter().all(Option::is_some));
+        };
+        let hiccups = async {
+            for _ in 0..17 {
+                sleep(700 * MILLI).await;
+                hiccup(&scheduler, 100 * MILLI).await;
+            }
+        };
+        join(traffic, hiccups).await;
     });
 }
 
