@@ -693,6 +693,9 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)
 - [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
+- [K51: A slow gateway kept refusing its writes](v11-k51-a-slow-gateway-kept-refusing.md)
+- [Hiccups got searches refused](v11-hiccups-got-searches-refused.md)
+- [Stalls left a margin that refused slow bulks for good](v11-stalls-left-a-margin-for-good.md)
 - [L4: The referee blamed a late write of unknown outcome](v11-l4-the-referee-blamed-a-late-write.md)
 - [A large proposal that had ended well kept a draining gateway from answering](v11-large-proposal-switches-off-the-drain.md)
 - [A member dropped out after an old build had tried to register](v11-member-dropped-out-after-an-upgrade.md)

@@ -3,6 +3,8 @@
 > **In short.** Writes that miss their 500 ms although they are held to the limit get room for 1.5 s, and lose it if they fill it. A gateway whose writes take up to a second however few they are then stops refusing.
 > The price is paid in a deep overload with few writes at each gateway, where a write can take a second in place of half. **It has been run in a model and in the simulator, and not yet at true size.**
 
+**Since then,** [one rule](one-rule-of-admission.md) has replaced this.
+
 **The problem.** At 400 million listings, [two slow gateways refused 70% of their edits for good](../scale/where-the-time-goes.md#a-hard-case-a-slow-gateway-refuses-most-edits-for-good). The limit is what finishes in 500 ms. If each write takes 560 ms
 for another reason than their number, only nine tenths as many finish, the limit falls by a tenth, and so on down to its least.
 

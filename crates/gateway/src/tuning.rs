@@ -3,50 +3,105 @@
 //! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
 //! the code that relies on them.
 
-/// When a backlog counts as an overload.
+/// When a backlog counts as an overload. See journal/overload/one-rule-of-admission.md.
 pub mod backlog {
     use std::time::Duration;
 
-    /// A period also lasts until some work gets done, so a stall of any length is only one.
+    /// A period also lasts until some work gets done, but a stall of any length counts only as the longest, or within a run as one run.
     pub const PERIOD: Duration = Duration::from_millis(100);
-    /// The backlog is looked at after each run of so many periods above the limit, and compared with the run before.
-    pub const RUN: u32 = 5;
-    /// Reads that take less than so many times their target are still of use, and a machine whose host takes its cores for a
-    /// while makes them so. Such a backlog is given so many runs.
+    pub const LONGEST_PERIOD: Duration = Duration::from_millis(200);
+    /// The backlog is looked at after each run of so long above the limit, and compared with the run before.
+    pub const RUN: Duration = Duration::from_millis(500);
+    /// Reads that take less than so many times their target, or than a hiccup, are still of use, and a machine whose host takes its
+    /// cores for a while makes them so. Such a backlog is given so many runs.
     pub const MILD: usize = 3;
+    pub const HICCUP: Duration = Duration::from_millis(500);
     pub const RUNS_IF_MILD: u32 = 10;
     /// A backlog that shrinks to this share in one run will go by itself.
     pub const DRAINING: f64 = 0.95;
-    /// After so many periods above the limit, a backlog of so much work that has grown by such a factor in them needs
+    /// After so long above the limit, a backlog of so much work that has grown by such a factor needs
     /// no more proof. To wait for that would let in more than can be done before it times out.
-    pub const SHORT_RUN: u32 = 3;
+    pub const SHORT_RUN: Duration = Duration::from_millis(300);
     pub const MAX_WORK: Duration = Duration::from_secs(1);
     pub const SURGING: f64 = 1.25;
-    /// In an overload, a write is let in only if it would take no more than this of its time, since some take longer than the mean.
-    pub const PART_OF_A_TIMEOUT: f64 = 0.6;
-    /// But no timeout lowers its limit to less than this, or one hasty client could keep an overload from ending.
-    pub const LEAST_PART_OF_THE_LIMIT: f64 = 0.25;
     pub const RATE_MEMORY: Duration = Duration::from_secs(1);
     pub const RECOVERY: Duration = Duration::from_secs(1);
+    pub const NEARLY_FULL: f64 = 0.75;
+    /// Half of so many is no queue, however low the limit has fallen.
+    pub const FEW: usize = 8;
+    /// In an overload, what has waited in line for longer is refused.
+    pub const MAX_QUEUEING: Duration = Duration::from_millis(500);
+    /// More reads than finish in this time would only lengthen the replicas' queues, until they refused some.
+    pub const TURN_OF_A_READ: Duration = Duration::from_millis(40);
+    /// So many are under way for each of a gateway's share, since they come in waves.
+    pub const TURNS_FOR_A_SHARE: f64 = 1.5;
 }
 
-/// How many requests are no overload, however slow they are. See journal/bugs/v11-l3-many-gateways-let-in-too-much.md.
-pub mod share {
+/// How long requests may take in an overload.
+pub mod targets {
     use std::time::Duration;
 
-    /// While the watermark is prompt, the gateways share so many of each kind, within these bounds for each.
-    pub const OF_A_CLUSTER: f64 = 1024.0;
+    pub const READ: Duration = Duration::from_millis(75);
+    pub const WRITE: Duration = Duration::from_millis(500);
+    /// Writes may take so long while epochs are prompt, since they are then not waiting for one another.
+    pub const SLOW_WRITE: Duration = Duration::from_millis(1500);
+    /// They lose that between half of this transit and all of it, or of this part of their timeout.
+    pub const QUEUING: Duration = Duration::from_millis(240);
+    pub const QUEUING_IN_A_TIMEOUT: f64 = 0.33;
+    /// With less time than this, writes have less room in proportion, down to that for the other. It goes by about so many of them.
+    pub const AMPLE_TIMEOUT: Duration = Duration::from_secs(2);
+    pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
+    pub const TIMEOUTS_REMEMBERED: u32 = 8;
+    /// In an overload, a write needs the time of so many transits to be let in, and of so many to be sealed.
+    pub const TRANSITS_TO_ENTER: f64 = 2.5;
+    pub const TRANSITS_TO_BE_SEALED: f64 = 1.6;
+}
+
+/// How many requests are no overload, however slow they are.
+pub mod share {
+    /// So many at each of up to so many gateways. More of those begin with fewer, but with at least the last.
     pub const MOST: f64 = 64.0;
-    pub const USUAL_LEAST: f64 = 8.0;
-    /// While it is late, that falls to these for the whole cluster.
-    pub const LEAST_READS: f64 = 64.0;
-    pub const LEAST_WRITES: f64 = 192.0;
-    /// It is late if a sealed epoch takes so long to be visible, or if it stands for longer than in an idle cluster.
-    pub const LATE: Duration = Duration::from_millis(500);
-    pub const SILENT: Duration = Duration::from_millis(1600);
-    /// A share falls by about half in the one time, and doubles in about the other.
-    pub const HALVING: Duration = Duration::from_millis(700);
-    pub const DOUBLING: Duration = Duration::from_secs(5);
+    pub const FEW_GATEWAYS: f64 = 16.0;
+    pub const LEAST_INITIAL: f64 = 1.5;
+    /// It grows to so many times what is in hand, up to its part of these for the whole cluster, or the last if that is more.
+    pub const HEADROOM: f64 = 4.0;
+    pub const MOST_READS: f64 = 2048.0;
+    pub const MOST_WRITES: f64 = 1024.0;
+    pub const LEAST_CEILING: f64 = 8.0;
+    /// In a starved cluster it falls to this for all gateways together.
+    pub const LEAST_OF_A_CLUSTER: f64 = 12.0;
+    /// Its logarithm changes by so much a second for each unit by which the starvation differs from one, up to the worst.
+    pub const GAIN: f64 = 1.5;
+    pub const WORST_STARVATION: f64 = 4.0;
+    /// Where that is below the one, the gain is the other.
+    pub const EASY: f64 = 0.15;
+    pub const EASY_GAIN: f64 = 4.0;
+}
+
+/// How a gateway judges the cluster as a whole.
+pub mod pressure {
+    use std::time::Duration;
+
+    /// A transit is late from this on, or from this part of the writes' usual timeout.
+    pub const LATE: Duration = Duration::from_millis(350);
+    pub const LATE_IN_A_TIMEOUT: f64 = 0.2;
+    /// Likewise a round is slow, beyond twice the quickest.
+    pub const SLOW_ROUND: Duration = Duration::from_millis(30);
+    pub const SLOW_ROUND_IN_A_TIMEOUT: f64 = 0.02;
+    /// The quickest round grows by this part of the time that passes.
+    pub const CREEP: f64 = 0.001;
+    /// The starvation that one slow round stands for. It slows a share's growth.
+    pub const DOUBT: f64 = 0.8;
+    /// A cluster counts as starved for so long after it was seen to be.
+    pub const SPELL: Duration = Duration::from_secs(2);
+    /// The transit is taken over about so long, and over no fewer epochs.
+    pub const MEMORY: Duration = Duration::from_millis(300);
+    pub const FEWEST_EPOCHS: f64 = 0.5;
+    pub const LONGEST_LOOK: Duration = Duration::from_millis(500);
+    /// With epochs under way, a watermark that has stood for so long has stalled.
+    pub const STALL: Duration = Duration::from_millis(700);
+    /// The watermark of an idle cluster is seen to rise at least so often.
+    pub const IDLE_EPOCH: Duration = Duration::from_millis(1600);
 }
 
 /// How much time a write must have left to be sealed.
@@ -55,27 +110,9 @@ pub mod margin {
     pub const FACTOR: f64 = 1.25;
     pub const EPOCHS: usize = 10;
     pub const OUTLIERS: usize = 3;
+    /// Each counts for so long after it was answered.
+    pub const MEMORY: std::time::Duration = std::time::Duration::from_secs(8);
     pub const LEAST: std::time::Duration = std::time::Duration::from_millis(100);
-}
-
-/// When writes that miss their target are let in all the same. See journal/overload/refusing-only-where-it-helps.md.
-pub mod patience {
-    use std::time::Duration;
-
-    /// Their latency is taken over so long a time in which they were held to the limit.
-    pub const LOOK: Duration = Duration::from_secs(2);
-    /// Writes that wait for one another stay within so many times their target.
-    pub const MARGIN: f64 = 1.05;
-    /// A limit that can fall no further does not rise by itself either, unless they are well within the target.
-    pub const MARGIN_AT_THE_LEAST: f64 = 0.8;
-    /// So many looks in a row within that are proof that refusing helps, which holds for so long.
-    pub const LOOKS_FOR_PROOF: u32 = 2;
-    pub const PROOF_HOLDS: Duration = Duration::from_secs(20);
-    /// So long may writes take. They get room for more than that, or their rate could not rise again.
-    pub const TOLERABLE: Duration = Duration::from_secs(1);
-    pub const ROOM: Duration = Duration::from_millis(1500);
-    /// They keep it for so long after they were last slow.
-    pub const MEMORY: Duration = Duration::from_secs(60);
 }
 
 /// How long reads wait for one another, in order to share their calls.

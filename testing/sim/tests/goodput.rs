@@ -4,9 +4,9 @@
 
 use epochal_gateway::{Gateway, ReadOptions, Reader, Work};
 use epochal_model::{Action, ErrorKind, Expect, Schema, SourceFilter, Write};
-use epochal_sim::Condition::{Frozen, SlowNetwork};
+use epochal_sim::Condition::{self, Down, Frozen, SlowDisk, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
-use futures::future::{join, join_all, join3};
+use futures::future::{FutureExt, join, join_all, join3};
 use std::{cell::Cell, ops::Range, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -86,8 +86,9 @@ async fn crowd(cluster: &Cluster, nodes: &[usize], in_hand: &Cell<u32>, for_each
     }
 }
 
-/// With this delay for each, a cluster can do some 220 edits a second.
+/// With this delay for each, a cluster can do about so many edits a second.
 const FOR_AN_EDIT: Duration = Duration::from_nanos(833_333);
+const CAPACITY: u32 = 220;
 const OFFERED: u32 = 600;
 
 #[test]
@@ -123,5 +124,62 @@ fn many_gateways_together_let_in_no_more_than_leaves_room_for_epochs() {
             join3(offer(cluster, Request::Read, 1000, 30, &reads), offer(cluster, edit, 100, 30, &writes), crowd).await;
         let ([reads, _], [good, unknown]) = (reads.good_and_unknown(18..30), writes.good_and_unknown(18..30));
         assert!(reads > 100 && good > 10 && unknown == 0);
+    });
+}
+
+/// Nearly three times the capacity is offered for 24 s, with a fault from the 6th second to the 14th. Then half of the capacity is.
+fn assert_that_it_levels_off_beside(fault: impl AsyncFn(&Cluster) -> (Vec<usize>, Vec<Condition>)) {
+    for timeout in [SECOND, DEFAULT_TIMEOUT] {
+        play("g cd t", async |cluster, groups| {
+            let (edit, in_hand) = (Request::Edit(timeout), &Cell::new(0));
+            let (nodes, conditions) = fault(cluster).await;
+            let strike = async {
+                sleep(6 * SECOND).await;
+                cluster.hold(&nodes, &conditions, 8 * SECOND).await;
+            };
+            let traffic = async {
+                let calm = sleep(24 * SECOND).then(|()| offer(cluster, edit, CAPACITY / 2, 9, in_hand));
+                join(offer(cluster, edit, OFFERED, 24, in_hand), calm).await
+            };
+            let (surge, calm) = join3(traffic, strike, crowd(cluster, groups, in_hand, FOR_AN_EDIT, 33)).await.0;
+            for seconds in [10..14, 18..24] {
+                let [good, unknown] = surge.good_and_unknown(seconds);
+                assert!(good >= u64::from(CAPACITY) * 8 / 10 && unknown == 0, "with a timeout of {timeout:?}");
+            }
+            assert!(calm.0.iter().all(|&(second, answer)| second < 5 || answer.is_ok()), "it has not recovered");
+        });
+    }
+}
+
+#[test]
+fn an_overload_levels_off_beside_a_frozen_group() {
+    assert_that_it_levels_off_beside(async |_| (vec![5], vec![Frozen]));
+}
+
+#[test]
+fn an_overload_levels_off_beside_a_dead_group() {
+    assert_that_it_levels_off_beside(async |_| (vec![5], vec![Down]));
+}
+
+#[test]
+fn an_overload_levels_off_beside_a_frozen_leader() {
+    assert_that_it_levels_off_beside(async |cluster| (vec![cluster.leader(0).await.unwrap()], vec![Frozen]));
+}
+
+#[test]
+fn an_overload_levels_off_beside_a_dead_leader() {
+    assert_that_it_levels_off_beside(async |cluster| (vec![cluster.leader(0).await.unwrap()], vec![Down]));
+}
+
+#[test]
+fn an_overload_levels_off_beside_slow_disks_in_a_zone() {
+    assert_that_it_levels_off_beside(async |_| (vec![7, 8], vec![SlowDisk(SECOND / 5)]));
+}
+
+#[test]
+fn an_overload_levels_off_while_the_replicas_of_a_zone_are_cut_off() {
+    const ZONE: [usize; 2] = [7, 8];
+    assert_that_it_levels_off_beside(async |cluster| {
+        (ZONE.into(), Condition::apart_from(&cluster.shape.except(&ZONE)).into())
     });
 }

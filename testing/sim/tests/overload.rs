@@ -109,13 +109,6 @@ fn a_standing_backlog_is_refused_until_it_has_gone() {
 
 #[test]
 fn a_slow_gateway_does_not_go_on_refusing_writes_that_the_cluster_has_room_for() {
-    assert_that_refusals_end(1);
-}
-
-/// This is a known issue: in about four seeds of ten, it does go on.
-#[test]
-#[should_panic(expected = "the refusals go on")]
-fn nor_does_it_with_any_other_seed() {
     (0..20).for_each(assert_that_refusals_end);
 }
 

@@ -1,6 +1,7 @@
 //! The door in front of a model of a cluster: one processor, on which writes go before reads, as they do in effect.
 
 use super::*;
+use epochal_model::Epoch;
 
 /// Reads a second, with a quarter as many write requests, which take 40% of the processor.
 const CAPACITY: f64 = 2000.0;
@@ -10,6 +11,10 @@ const KINDS: [Work; 2] = [Work::Read, Work::Write];
 /// Even in a flood, few steps have a read. Otherwise the order of arrivals within a step would decide who finds the door shut.
 const STEP: Duration = Duration::from_micros(5);
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) fn new_door() -> Door {
+    Door::new(8 << 30, Duration::ZERO)
+}
 
 struct Model {
     door: Door,
@@ -30,13 +35,8 @@ struct Totals {
 
 impl Model {
     fn at(load: f64) -> Model {
-        let mut model = Model {
-            door: Door::new(Duration::ZERO),
-            now: Duration::ZERO,
-            random: 1,
-            credit: 0.0,
-            room_at_groups: usize::MAX,
-        };
+        let mut model =
+            Model { door: new_door(), now: Duration::ZERO, random: 1, credit: 0.0, room_at_groups: usize::MAX };
         assert_eq!(model.run(60.0, [load; 2], 1.0).refused, [0; 2]);
         model
     }
@@ -48,10 +48,17 @@ impl Model {
         let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
         while self.now < end {
             self.now += STEP;
+            if self.now.as_micros().is_multiple_of(10_000) && speed > 0.0 {
+                // The writes in hand are in the epochs that are under way.
+                let transit = self.door.writes.in_hand() as f64 * COSTS[1] / speed;
+                let sealed = 10 + self.now.as_millis() as u64 / 200;
+                let watermark = Epoch(sealed - ((transit / 0.2) as u64).min(3));
+                self.door.observe(Round { sealed: Epoch(sealed), watermark, took: STEP }, self.now);
+            }
             for (kind, work) in KINDS.into_iter().enumerate() {
                 if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
                     match self.door.admits(work, TIMEOUT, self.now) {
-                        true => self.door.backlog(work).enter(),
+                        true => self.door.backlog(work).enter(self.now),
                         false => totals.refused[kind] += 1,
                     }
                     if self.door.reads.in_hand() > self.room_at_groups {
@@ -91,11 +98,11 @@ fn nothing_is_refused_below_capacity_even_after_a_stall() {
 #[test]
 fn reads_that_are_a_little_late_for_a_few_seconds_are_no_overload_unless_that_goes_on() {
     let refuses_within = |millis: u64| {
-        let mut door = Door::new(Duration::ZERO);
+        let mut door = new_door();
         // A thousand a second finish, each after 150 ms.
-        (0..150).for_each(|_| door.reads.enter());
+        (0..150).for_each(|_| door.reads.enter(Duration::ZERO));
         (0..millis).map(Duration::from_millis).any(|now| {
-            door.reads.enter();
+            door.reads.enter(now);
             door.finish(Work::Read, now);
             !door.admits(Work::Read, TIMEOUT, now)
         })
@@ -109,7 +116,7 @@ fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
         let mut model = Model::at(0.7);
         let totals = model.run(60.0, [surge; 2], 1.0);
         assert!(totals.finished.iter().all(|&share| share > 0.8), "at {surge}: {totals:?}");
-        assert!(model.door.reads.in_hand() as f64 <= 1.5 * CAPACITY * READ_TARGET.as_secs_f64());
+        assert!(model.door.reads.in_hand() as f64 <= 1.5 * CAPACITY * targets::READ.as_secs_f64());
         model.run(2.0, [0.7; 2], 1.0);
         assert_eq!(model.run(10.0, [0.7; 2], 1.0).refused, [0; 2]);
         assert!(!model.door.reads.is_shedding(model.now));
@@ -131,10 +138,10 @@ fn both_kinds_keep_their_share_when_groups_refuse_reads_before_they_pile_up() {
 #[test]
 fn neither_a_few_refusals_by_all_groups_nor_a_flood_at_one_costs_a_write() {
     for (refused_of_ten, by_most_groups) in [(1, true), (9, false)] {
-        let mut door = Door::new(Duration::ZERO);
+        let mut door = new_door();
         for number in 0..10_000 {
             let now = Duration::from_micros(50) * number;
-            door.reads.enter();
+            door.reads.enter(now);
             if number % 10 < refused_of_ten {
                 door.end_refused_read(by_most_groups, now);
             } else {
@@ -156,7 +163,7 @@ fn a_flood_of_writes_alone_is_refused_too() {
     let mut model = Model::at(0.5);
     let totals = model.run(30.0, [0.0, 8.0], 1.0);
     assert!(totals.finished[1] > 2.4 && totals.refused[1] > 0, "{totals:?}");
-    assert!(model.door.writes.in_hand() as f64 <= 1.5 * WRITE_TARGET.as_secs_f64() / COSTS[1]);
+    assert!(model.door.writes.in_hand() as f64 <= 1.5 * targets::WRITE.as_secs_f64() / COSTS[1]);
 }
 
 #[test]
@@ -169,13 +176,13 @@ fn a_sudden_flood_is_refused_before_it_has_piled_up_what_would_time_out() {
 
 #[test]
 fn a_write_just_after_a_flood_has_ended_is_let_in() {
-    let mut door = Door::new(Duration::ZERO);
+    let mut door = new_door();
     let mut now = Duration::ZERO;
     let mut refused_writes = 0;
-    door.reads.enter();
+    door.reads.enter(now);
     for number in 0..10_000 {
         now = Duration::from_micros(50) * number;
-        door.reads.enter();
+        door.reads.enter(now);
         door.end_refused_read(number % 2 == 0, now);
         refused_writes += usize::from(!door.admits(Work::Write, TIMEOUT, now));
     }
@@ -191,7 +198,7 @@ fn one_of_hundreds_of_gateways_refuses_before_its_few_requests_take_seconds() {
     const SHARE: f64 = 0.02;
     let seconds_of_reads_in_a_surge = |gateways| {
         let mut model = Model::at(0.0);
-        model.door.share_among(gateways);
+        model.door.share_among(gateways, model.now);
         assert_eq!(model.run(30.0, [0.5 * SHARE; 2], SHARE).refused, [0; 2]);
         let totals = model.run(30.0, [2.0 * SHARE; 2], SHARE);
         assert!(totals.finished.iter().sum::<f64>() > 1.6 * SHARE, "{totals:?}");
@@ -203,14 +210,14 @@ fn one_of_hundreds_of_gateways_refuses_before_its_few_requests_take_seconds() {
 
 /// The door of a gateway whose writes have all been timing out for three seconds, with so many in hand.
 fn door_of_writes_that_time_out(in_hand: usize, epoch_at: fn(u64) -> u64) -> (Door, Duration) {
-    let (mut door, mut now) = (Door::new(Duration::ZERO), Duration::ZERO);
-    (0..in_hand).for_each(|_| door.writes.enter());
+    let (mut door, mut now) = (new_door(), Duration::ZERO);
+    (0..in_hand).for_each(|_| door.writes.enter(now));
     for millis in 1..3000 {
         now = Duration::from_millis(millis);
         let epoch = Epoch(epoch_at(millis));
-        door.promptness.observe(epoch, epoch, now);
-        door.writes.enter();
-        door.writes.lapse(epoch, now);
+        door.observe(Round { sealed: epoch, watermark: epoch, took: Duration::ZERO }, now);
+        door.writes.enter(now);
+        door.writes.leave(now);
     }
     (door, now)
 }
@@ -230,7 +237,73 @@ fn writes_that_time_out_are_an_overload_only_if_they_are_many_and_epochs_go_on()
 
 #[test]
 fn in_an_overload_a_write_with_little_time_is_refused_first() {
-    let (mut door, now) = door_of_writes_that_time_out(500, |millis| millis / 50);
-    (0..460).for_each(|_| door.writes.leave());
+    let (mut door, mut now) = door_of_writes_that_time_out(500, |millis| millis / 50);
+    (0..460).for_each(|_| door.writes.leave(now));
+    for epoch in 60..70 {
+        now += Duration::from_millis(50);
+        door.observe(Round { sealed: Epoch(epoch + 4), watermark: Epoch(epoch), took: Duration::ZERO }, now);
+    }
     assert_eq!([TIMEOUT / 16, TIMEOUT].map(|time| door.admits(Work::Write, time, now)), [false, true]);
+}
+
+#[test]
+fn hiccups_of_some_hundred_milliseconds_cost_no_request_however_often_they_come() {
+    let mut model = Model::at(0.6);
+    for (hiccup, calm) in [(0.4, 0.5), (0.3, 0.4), (0.2, 2.0)].repeat(10) {
+        assert_eq!([model.run(hiccup, [0.6; 2], 0.0).refused, model.run(calm, [0.6; 2], 1.0).refused], [[0; 2]; 2]);
+    }
+}
+
+#[test]
+fn bursts_at_a_gateway_that_is_mostly_idle_do_not_prolong_an_overload() {
+    let (mut backlog, milli) = (new_door().reads, Duration::from_millis(1));
+    // It can finish two requests in each millisecond. Gives how many are refused.
+    let mut run = |millis: std::ops::Range<u32>, arrivals: fn(u32) -> u32| {
+        let mut refused = 0;
+        for time in millis {
+            for _ in 0..arrivals(time) {
+                if backlog.refuses(time * milli) { refused += 1 } else { backlog.enter(time * milli) }
+            }
+            (0..backlog.in_hand().min(2)).for_each(|_| backlog.finish(time * milli));
+        }
+        refused
+    };
+    let bursts = |time: u32| if time.is_multiple_of(250) { 100 } else { 0 };
+    run(0..3000, |_| 3);
+    assert!(run(3000..6000, |_| 3) > 2900);
+    assert!(run(6000..10_000, bursts) > 0);
+    assert_eq!(run(10_000..15_000, bursts), 0);
+}
+
+#[test]
+fn one_of_hundreds_of_gateways_gives_way_within_a_second_of_starving_but_not_for_one_hiccup() {
+    let is_shedding_after = |rounds: &[u64]| {
+        let (mut door, mut now, mut sealed) = (new_door(), Duration::ZERO, 10);
+        door.share_among(262, now);
+        for took in [1; 20].iter().chain(rounds).map(|&millis| Duration::from_millis(millis)) {
+            (now, sealed) = (now + took + Duration::from_millis(50), sealed + 1);
+            let watermark = Epoch(sealed - if took.as_millis() > 1 { 2 } else { 1 });
+            door.observe(Round { sealed: Epoch(sealed), watermark, took }, now);
+        }
+        door.reads.is_shedding(now)
+    };
+    assert!(is_shedding_after(&[400, 500]));
+    assert!(!is_shedding_after(&[2000]) && !is_shedding_after(&[400, 1, 400, 1, 400]));
+    assert!(!is_shedding_after(&[&[500; 20][..], &[1; 30]].concat()));
+}
+
+#[test]
+fn a_request_that_is_given_up_takes_no_turn_with_it() {
+    use futures::FutureExt;
+    epochal_platform::sim::World::run(0, async |world| {
+        let admission = Admission::new(&world.machine("gateway").boot());
+        let mut tickets = Vec::from_iter((0..70).map(|_| admission.enter(Work::Write).unwrap()));
+        tickets.iter_mut().for_each(|ticket| _ = ticket.take_turn().now_or_never());
+        assert_eq!(admission.load(Work::Write), (70, 64, false));
+        // Three of those in line are called, and never come.
+        tickets.drain(..3);
+        assert_eq!(admission.load(Work::Write), (67, 64, false));
+        tickets.truncate(10);
+        assert_eq!(admission.load(Work::Write), (10, 10, false));
+    });
 }

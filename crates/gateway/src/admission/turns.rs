@@ -3,31 +3,19 @@
 //! Every read starts as a *short* one. One that sends a large step, or very many, becomes *long*: it gives its turn to
 //! the next read, and from then on its steps take turns with those of other long reads, and run aside at the replicas.
 //! So however many expensive searches there are, only a few of their steps are ahead of a cheap one.
-//!
-//! A read keeps its turn while its calls travel, which uses nothing up. So there are as many turns as reads finish in
-//! [`TIME_OF_A_TURN`]. By Little's law they run short only once reads take that long, however many there are a second.
 
 use crate::admission::Ticket;
 use epochal_model::{Error, ErrorKind};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-/// More work than this would only lengthen the replicas' queues, until they refused it. It is better off waiting here.
-const TIME_OF_A_TURN: Duration = Duration::from_millis(40);
-/// Nothing is charged for the replies to a short read while they are in transit.
-const MEMORY_FOR_A_TURN: usize = 8 << 20;
-/// Enough to keep every replica busy with slow reads.
-const MIN_SHORT_READS: usize = 96;
 const MAX_LONG_READS: usize = 64;
 const MAX_LONG_STEPS: usize = 4;
 /// In ordinary steps, each of which takes up to about a millisecond.
 const EFFORT_OF_A_SHORT_READ: u32 = 256;
 
 pub(crate) struct Turns {
-    short_reads: Arc<Semaphore>,
-    /// The permits of that, free or taken.
-    short_turns: Mutex<usize>,
     long_reads: Arc<Semaphore>,
     long_steps: Semaphore,
 }
@@ -39,7 +27,7 @@ pub(crate) struct ReadPermit {
 }
 
 struct Held {
-    /// Of the short reads, or of the long ones. `None` once the read has finished.
+    /// Among the long reads, until it has finished.
     place: Option<OwnedSemaphorePermit>,
     /// `None` once the read is long, since its slowness then says nothing of the cluster.
     ticket: Option<Ticket>,
@@ -49,36 +37,18 @@ struct Held {
 impl Turns {
     pub fn new() -> Arc<Turns> {
         Arc::new(Turns {
-            short_reads: Arc::new(Semaphore::new(MIN_SHORT_READS)),
-            short_turns: Mutex::new(MIN_SHORT_READS),
             long_reads: Arc::new(Semaphore::new(MAX_LONG_READS)),
             long_steps: Semaphore::new(MAX_LONG_STEPS),
         })
     }
 
-    /// How many short reads have their turn, and how many long ones.
-    pub fn running(&self) -> (usize, usize) {
-        let turns = self.short_turns.lock();
-        (*turns - self.short_reads.available_permits(), MAX_LONG_READS - self.long_reads.available_permits())
+    pub fn long_reads(&self) -> usize {
+        MAX_LONG_READS - self.long_reads.available_permits()
     }
 
-    /// Takes a short read's turn back, and fits the number of turns to the rate at which reads finish.
-    fn take_back(&self, place: OwnedSemaphorePermit, reads_per_second: f64, memory: usize) {
-        let wanted = (reads_per_second * TIME_OF_A_TURN.as_secs_f64()) as usize;
-        let wanted = wanted.min(memory / MEMORY_FOR_A_TURN).max(MIN_SHORT_READS);
-        let mut turns = self.short_turns.lock();
-        if *turns < wanted {
-            self.short_reads.add_permits(wanted - *turns);
-            *turns = wanted;
-        } else if *turns > wanted {
-            place.forget();
-            *turns -= 1 + self.short_reads.forget_permits(*turns - 1 - wanted);
-        }
-    }
-
-    pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<ReadPermit, Error> {
-        let place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
-        let held = Held { place: Some(place), ticket: Some(ticket), effort: 0 };
+    pub async fn take(self: &Arc<Self>, mut ticket: Ticket) -> Result<ReadPermit, Error> {
+        ticket.take_turn().await?;
+        let held = Held { place: None, ticket: Some(ticket), effort: 0 };
         Ok(ReadPermit { turns: self.clone(), held: Mutex::new(held) })
     }
 }
@@ -114,12 +84,15 @@ impl ReadPermit {
     /// Lets the next read have the turn, and counts this one as work that got done, unless a group refused it.
     pub fn finish(&self) {
         let mut held = self.held.lock();
-        if let Some((place, ticket)) = held.place.take().zip(held.ticket.take()) {
-            self.turns.take_back(place, ticket.finishing_rate(), ticket.admission.host.memory());
+        held.place = None;
+        if let Some(ticket) = held.ticket.take() {
             ticket.finish();
         }
     }
 }
+
+#[cfg(test)]
+const MIN_SHORT_READS: usize = 96;
 
 #[test]
 fn expensive_reads_make_way_for_cheap_ones() {
@@ -153,8 +126,9 @@ fn expensive_reads_make_way_for_cheap_ones() {
 
 #[test]
 fn turns_follow_the_rate_at_which_reads_finish_as_far_as_memory_allows() {
-    use crate::admission::{Admission, Work};
+    use crate::admission::{Admission, MEMORY_FOR_A_TURN, Work};
     use futures::FutureExt;
+    use std::time::Duration;
 
     epochal_platform::sim::World::run(0, |world| {
         tokio::task::unconstrained(async move {
@@ -168,7 +142,7 @@ fn turns_follow_the_rate_at_which_reads_finish_as_far_as_memory_allows() {
                     reads.iter().for_each(ReadPermit::finish);
                 }
                 assert_eq!(Vec::from_iter(std::iter::from_fn(take)).len(), expected);
-                assert_eq!(turns.running(), (0, 0));
+                assert_eq!((admission.load(Work::Read), turns.long_reads()), ((0, 0, false), 0));
             }
         })
     });

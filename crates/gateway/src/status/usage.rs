@@ -38,13 +38,12 @@ pub struct Queues {
 impl Gateway {
     /// Its own.
     pub fn queues(&self) -> Queues {
-        let [(reads, sheds_reads), (writes, sheds_writes)] =
+        let [(reads, reads_running, sheds_reads), (writes, _, sheds_writes)] =
             [Work::Read, Work::Write].map(|it| self.0.admission.load(it));
-        let (reads_running, long_reads) = self.0.turns.running();
         Queues {
             reads_running,
             reads_waiting: reads.saturating_sub(reads_running),
-            long_reads,
+            long_reads: self.0.turns.long_reads(),
             writes,
             write_bytes: self.0.queue.unanswered_bytes(),
             shedding: sheds_reads || sheds_writes,

@@ -14,7 +14,7 @@ pub mod speculation;
 #[cfg(test)]
 mod tests;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Round};
 use crate::relay::{READ_TIMEOUT, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_compat::{ClusterVersion, Since};
@@ -391,7 +391,9 @@ impl Watermarks {
     }
 
     fn publish(&self, round: u64, view: View, guess: Option<View>) {
-        self.admission.get().inspect(|admission| admission.observe_round(view.epoch, view.sealed));
+        // The view's epoch may be a round trip older than what it says is sealed.
+        let found = Round { sealed: view.sealed, watermark: self.last_epoch(), took: self.host.now() - view.asked };
+        self.admission.get().inspect(|admission| admission.observe_round(found));
         let mut has_risen = false;
         self.latest.send_modify(|latest| {
             let lower = latest.view.as_ref().filter(|last| last.epoch < view.epoch);

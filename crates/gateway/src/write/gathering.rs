@@ -24,8 +24,13 @@ pub(super) struct Gathering {
 
 impl Queue {
     pub(super) fn gathering_for(&self, request: &Request) -> &Gathering {
-        let is_edit = portion_of(request.writes.len(), request.size.bytes).usual_cost() <= MAX_COST_OF_AN_EDIT;
-        if is_edit { &self.edits } else { &self.bulks }
+        if request.is_an_edit() { &self.edits } else { &self.bulks }
+    }
+}
+
+impl Request {
+    pub(super) fn is_an_edit(&self) -> bool {
+        portion_of(self.writes.len(), self.size.bytes).usual_cost() <= MAX_COST_OF_AN_EDIT
     }
 }
 

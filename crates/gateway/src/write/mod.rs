@@ -365,6 +365,11 @@ impl Gateway {
             let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
             self.0.host.spawn(batch.map(|()| drop((window, turn)))).detach();
         } else {
+            // The leader paces bulks, and edits must not wait behind those.
+            if request.is_an_edit() && !request.is_the_clusters() {
+                let turn = timeout_at(request.seal_by(self.0.margin()), ticket.take_turn()).await;
+                turn.map_err(|_| self.0.explain_lateness(outage(timeout)))??;
+            }
             queue.gathering_for(&request).add(request);
         }
         let mut waits_for_room_until = deadline - TIME_AFTER_NO_ROOM.min(timeout / 2);
@@ -393,18 +398,12 @@ impl Gateway {
                 answer => answer,
             }
         };
-        match (&answer, ticket) {
-            (Some(Ok(Ok(_))), Some(ticket)) => ticket.finish(),
-            (_, Some(ticket)) if Instant::now() >= deadline - margin::within(Duration::MAX, timeout) => {
-                ticket.lapse(queue.margin.last_epoch().max(self.0.watermarks.last_confirmed()))
-            }
-            _ => {}
+        if let (Some(Ok(Ok(_))), Some(ticket)) = (&answer, ticket) {
+            ticket.finish();
         }
         match answer {
             Some(Ok(outcomes)) => outcomes,
-            _ if claim.withdraw() => Err(self.0.explain_lateness(ErrorKind::Unavailable.because(format!(
-                "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
-            )))),
+            _ if claim.withdraw() => Err(self.0.explain_lateness(outage(timeout))),
             _ => Err(outcome_unknown()),
         }
     }
@@ -415,6 +414,11 @@ impl Shared {
     fn explain_lateness(&self, outage: Error) -> Error {
         // Partitions stage nothing that their disks have no room for.
         self.refusal_by(Roster::write_block).or_else(|| self.admission.overload_of_writes()).unwrap_or(outage)
+    }
+
+    /// See [`margin`].
+    fn margin(&self) -> Duration {
+        self.admission.margin(self.queue.margin.present(Instant::now()))
     }
 
     fn goes_alone(&self, writes: usize, bytes: usize) -> bool {
@@ -468,6 +472,11 @@ impl Queue {
         let front = self.lines.enter(line, bytes, deadline(time / 2)).await;
         front.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
     }
+}
+
+fn outage(timeout: Duration) -> Error {
+    ErrorKind::Unavailable
+        .because(format!("not applied: no majority of the coordinator or of a partition answered within {timeout:?}"))
 }
 
 fn mirrors(write: &Write) -> bool {

@@ -97,7 +97,7 @@ impl BatchTask {
                 let [to_stage, to_seal] = [self.to_stage, began.elapsed()].map(|it| it.as_micros());
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(self.deadline, self.answer(sliced, decision)).await;
-                gateway.queue.margin.observe(epoch, decided.elapsed());
+                gateway.queue.margin.observe(epoch, decided.elapsed(), Instant::now());
                 let took = began.elapsed().as_micros();
                 tracing::trace!(target: "epochs", epoch = epoch.0, to_stage, to_seal, took, "answered");
             }
@@ -299,7 +299,7 @@ impl BatchTask {
             let sender =
                 if self.requests.iter().all(Request::is_the_clusters) { Sender::Cluster } else { Sender::AnyClient };
             let allowed = || {
-                let margin = self.gateway.queue.margin.present();
+                let margin = self.gateway.margin();
                 let requests = Vec::from_iter(self.requests.iter().map(|request| request.seal_by(margin)));
                 let seal_by = requests.iter().copied().max().unwrap_or(self.deadline);
                 Allowed { seal_by, requests, deadline: self.deadline }
@@ -386,7 +386,7 @@ impl BatchTask {
 }
 
 impl Request {
-    fn seal_by(&self, margin: Duration) -> Instant {
+    pub(super) fn seal_by(&self, margin: Duration) -> Instant {
         self.deadline - margin::within(margin, self.timeout)
     }
 
@@ -401,7 +401,7 @@ impl Request {
     }
 
     /// Whether it is of reissues, a restore or a live reindex.
-    fn is_the_clusters(&self) -> bool {
+    pub(super) fn is_the_clusters(&self) -> bool {
         self.writes.first().is_some_and(|write| write.action == Action::Reissue || super::mirrors(write))
     }
 

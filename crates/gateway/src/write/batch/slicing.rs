@@ -44,7 +44,7 @@ impl BatchTask {
     pub(super) async fn slice(&mut self) -> Result<Sliced, Unsealed> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let (now, margin) = (Instant::now(), self.gateway.queue.margin.present());
+        let (now, margin) = (Instant::now(), self.gateway.margin());
         let may_have_expired = |keyed: &Keyed| !keyed.window.lasts(&self.gateway, view.time);
         let is_late = |request: &mut Request| {
             now >= request.seal_by(margin) || request.keyed.as_ref().is_some_and(may_have_expired)
