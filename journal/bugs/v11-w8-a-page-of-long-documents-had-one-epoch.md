@@ -4,8 +4,11 @@
 
 **The cause.** A page shrank only beyond the largest body, of up to 100 MB.
 
-**The fix.** A page of over 10 MB is cut by the function that cuts a bulk into instalments. Pages of different lengths can begin with the same instalment, so the key of each has its page's length. Without that, a copy of the request with a shorter page would have taken the first batches for its own, and repeated the later ones. A request that began before cluster version 11 is cut as it was.
+**The fix.** If a full page of such documents would have over 10 MB, the page is halved until it has at most 2 MB. A request that began before cluster version 11 is cut as it was.
 
-**The test.** `reindex_of_long_documents_holds_up_all_writes.py`.
+**A first fix was wrong.** It kept the page, and cut that into instalments. An independent test of the fix stopped the task's gateway, and a smaller one took over.
+That could not afford the page, and so could never repeat its first batches: the task stood half done. With a bookmark after every small page, any gateway can go on.
 
-**What it cost.** Such a page takes an epoch for each megabyte, one after another, and `batches` counts those.
+**The tests.** `reindex_of_long_documents_holds_up_all_writes.py` and `task_in_instalments_sticks_at_a_smaller_gateway.py`.
+
+**What it cost.** Such documents take two epochs for each megabyte or two, and `batches` counts those pages. The first page is read about twice over.

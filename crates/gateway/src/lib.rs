@@ -57,7 +57,7 @@ pub use repositories::Present;
 pub use stalls::Unready;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage, Survey};
 pub use watermark::speculation::Guesses;
-pub use write::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH, RoutedAlias, WAIT_OF_A_MIRROR, next_instalment};
+pub use write::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH, RoutedAlias, WAIT_OF_A_MIRROR, is_too_long_a_page};
 
 use admission::{starts::Starts, turns::Turns};
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};

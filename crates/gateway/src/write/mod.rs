@@ -28,7 +28,7 @@ mod timing;
 mod trial;
 
 pub(crate) use gathering::start_forming_batches;
-pub use instalments::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH, next_instalment};
+pub use instalments::{Bulk, BulkOutcome, MAX_BYTES_OF_ONE_EPOCH, is_too_long_a_page};
 pub(crate) use targets::Stretch;
 
 use crate::admin::outcome_unknown;

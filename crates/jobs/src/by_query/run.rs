@@ -12,7 +12,7 @@ use epochal_api::shared::Scroll;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::{Quoted, emit, separated};
-use epochal_gateway::{Gateway, JobEffect, MAX_BYTES_OF_ONE_EPOCH, Pin, RoutedAlias, next_instalment};
+use epochal_gateway::{Gateway, JobEffect, Pin, RoutedAlias, is_too_long_a_page};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Account, Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Quota, Write, WriteOutcome,
@@ -402,11 +402,13 @@ impl Run<'_> {
         let noops = (matches - left.len()) as u64;
         // Others' writes wait while a batch is applied. It is the page that shrinks, so that copies cut the same batches.
         let size: usize = left.iter().map(|(write, _)| write.action.bytes() + write.option_bytes()).sum();
-        if left.len() > 1 && size > Quota::Body.of(request.gateway.memory()) {
+        if left.len() > 1
+            && (size > Quota::Body.of(request.gateway.memory())
+                || is_too_long_a_page(left.len(), size, job.search.size())
+                    && advanced.cluster_version(request).await? >= ClusterVersion::V11)
+        {
             return Err(ErrorKind::OverBudget.because("a batch may be no larger than a bulk").into());
         }
-        let has_instalments =
-            size > MAX_BYTES_OF_ONE_EPOCH && advanced.cluster_version(request).await? >= ClusterVersion::V11;
         if !matches!(job.task, Task::Delete) {
             let writes = Vec::from_iter(left.iter().map(|(write, _)| write));
             let (new, original) = (NewNumbers::of(self.step, &account, writes).await?, &source.schema);
@@ -433,10 +435,8 @@ impl Run<'_> {
         let mut at_once = left.len();
         while !left.is_empty() && progress.counts.written() < job.max_docs && progress.counts.failures.is_empty() {
             let room = usize::try_from(job.max_docs - progress.counts.written()).unwrap_or(usize::MAX);
-            let next = || left.iter().take(at_once.min(room)).map(|(write, _)| write);
-            let count = if has_instalments { next_instalment(next()) } else { next().len() };
-            let batch = Vec::from_iter(next().take(count).map(|write| progress.aim(write)));
-            let key = self.key_of(&batch, has_instalments.then_some(matches), progress);
+            let batch = Vec::from_iter(left.iter().take(at_once.min(room)).map(|(write, _)| progress.aim(write)));
+            let (count, key) = (batch.len(), self.key_of(&batch, progress));
             let (timeout, mut was_decided) = (self.step.time_left(), false);
             let written = self.step.gateway().write_noting(&account, batch, key, timeout, &mut was_decided).await;
             // A copy does not start over after any try at a batch, even one that has changed nothing.
@@ -481,13 +481,12 @@ impl Run<'_> {
         Ok(!progress.scroll.is_finished())
     }
 
-    /// A copy that has had to cut its batches otherwise is refused at the first that differs. Pages of different
-    /// lengths can begin with the same instalment, so the key of one has that length too.
-    fn key_of(&self, batch: &[Write], page_length: Option<usize>, progress: &Progress) -> Option<IdempotencyKey> {
+    /// A copy that has had to cut its batches otherwise is refused at the first that differs.
+    fn key_of(&self, batch: &[Write], progress: &Progress) -> Option<IdempotencyKey> {
         let name =
             |key: u128| json!([key.to_string(), progress.scroll.pin().token, progress.counts.batches]).to_string();
-        let (ids, page_length) = (batch.iter().flat_map(|write| &write.id), page_length.map(|it| it.to_string()));
-        self.step.key_of_batch(name, &Vec::from_iter(ids.chain(&page_length).map(String::as_bytes)))
+        let ids = Vec::from_iter(batch.iter().flat_map(|write| &write.id).map(String::as_bytes));
+        self.step.key_of_batch(name, &ids)
     }
 
     fn count(&self, index: &str, WriteOutcome { id, epoch, result, aliased, .. }: WriteOutcome, counts: &mut Counts) {

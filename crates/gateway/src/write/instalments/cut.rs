@@ -42,10 +42,10 @@ pub(super) fn cut<'a>(items: impl ExactSizeIterator<Item = (usize, Option<&'a st
     without_small_end(instalments)
 }
 
-/// How many of a job's writes make its next instalment. No two of them may be under way at once, so ids do not matter.
-pub fn next_instalment<'a>(writes: impl Iterator<Item = &'a Write>) -> usize {
-    let sized = writes.take(2 * ITEMS).enumerate().map(|(position, it)| (position, None, it.action.bytes() as u32));
-    cut(Vec::from_iter(sized).into_iter()).first().map_or(0, |first| first.positions.len())
+/// Whether a job's page of so many writes and bytes must be shorter. If a `full` page of such writes would be a large bulk, each has about an
+/// instalment's bytes. That goes by the documents alone, so every gateway comes to the same page.
+pub fn is_too_long_a_page(writes: usize, bytes: usize, full: usize) -> bool {
+    bytes > 2 * BYTES && bytes / writes * full > super::MAX_BYTES_OF_ONE_EPOCH
 }
 
 /// For a bulk that began at that cluster version. A write's size counts the source of a stored script.

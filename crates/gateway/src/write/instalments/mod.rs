@@ -37,9 +37,9 @@ use sending::Turn;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
-pub use cut::next_instalment;
+pub use cut::is_too_long_a_page;
 
-/// A bulk or a job's page that is larger is applied in instalments.
+/// A bulk that is larger is applied in instalments.
 pub const MAX_BYTES_OF_ONE_EPOCH: usize = 10 << 20;
 
 /// A `_bulk` request.
