@@ -26,7 +26,7 @@ import urllib.request
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 SEARCH, EDIT = KINDS = (0, 1)
 BULKS_FOR_A_SEARCH = 0.24
@@ -110,7 +110,8 @@ class Sender:
             except OSError:
                 more = b""
             head, found, body = (data + more).partition(b"\r\n\r\n")
-            if more and not (found and len(body) >= int(LENGTH.search(head)[1])):
+            length = LENGTH.search(head)
+            if more and not (found and length and len(body) >= int(length[1])):
                 self.busy[number] = (link, port, kind, due, data + more)
                 continue
             status = 0 if not more else 207 if b'"errors":true' in body else int(head[9:12])
@@ -140,8 +141,8 @@ class Cluster:
     folder: Path
     limits: list[float]
 
-    def nodes(self) -> list[dict]:
-        return json.loads((self.folder / "cluster.json").read_text())["nodes"]
+    def nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads((self.folder / "cluster.json").read_text())["nodes"])
 
     def ports(self, of: list[str] | None = None) -> list[int]:
         return [int(it["url"].rpartition(":")[2]) for it in self.nodes() if it["url"] and (of is None or it["name"] in of)]
