@@ -5,6 +5,7 @@ An independent test of the coordinator found it (`member_that_was_frozen_cannot_
 **The fix, for zones of several nodes.** The machine of a frozen process takes connections, and the other nodes of its zone answer. From 1.5 s of silence a member keeps trying both (`consensus/stall.rs`), and such a peer keeps its seat for 30 s, as in 0.9.
 A member that is asked to stop does not wait for that, and its peer follows it. No message has changed, and the models let a seat go at any time.
 The tests are `planned_restart_beside_a_frozen_member.py` and `a_frozen_member_whose_zone_runs_keeps_its_seat_and_stands_in_once_it_wakes`.
+An independent test found that the first version did nothing with TLS, since it waited for the handshake too.
 
 **What it costs.** R10's window is 30 s beside such a member: one that crashes then waits until that wakes.
 

@@ -44,14 +44,25 @@ pub(crate) async fn running_twin<'a>(rpc: &Rpc, roster: &'a Roster) -> Option<&'
     let verdicts = join_all(Vec::from_iter(elsewhere.iter().map(|peer| is_of_a_twin(rpc, peer)))).await;
     let mut twins = elsewhere.into_iter().zip(verdicts).filter(|&(_, verdict)| verdict == Some(true));
     let (twin, _) = twins.nth(majority(seeds.len()) - 1)?;
-    leads_to_an_old_build(rpc, roster).await.then_some(twin)
+    may_lead_to_an_old_build(rpc, roster).await.then_some(twin)
 }
 
-/// The roster itself tells only which builds ran when the disks were copied.
-async fn leads_to_an_old_build(rpc: &Rpc, roster: &Roster) -> bool {
-    let meetings = roster.members().map(|(node, _)| timeout(PROBE_TIMEOUT, rpc.meet(roster.peer(node))));
-    let mut met = join_all(Vec::from_iter(meetings)).await.into_iter().flatten().flatten();
-    met.any(|(node, _)| {
-        node.affiliation.0.is_none() && node.address != **rpc.address() && node.cluster == rpc.cluster()
+/// The roster itself tells only which builds ran when the disks were copied. A silent node may come back with its old one, unless the
+/// twin's upgrade is finished.
+async fn may_lead_to_an_old_build(rpc: &Rpc, roster: &Roster) -> bool {
+    let meet = async |node| {
+        let met = timeout(PROBE_TIMEOUT, rpc.meet(roster.peer(node))).await.ok().flatten();
+        (node, met.map(|(met, _)| met))
+    };
+    let mut met = join_all(Vec::from_iter(roster.members().map(|(node, _)| meet(node)))).await;
+    met.retain(|(_, met)| {
+        met.as_ref()
+            .is_none_or(|it| it.address != **rpc.address() && it.cluster.is_none_or(|it| Some(it) == rpc.cluster()))
+    });
+    let is_finished =
+        met.iter().any(|(_, it)| it.as_ref().and_then(|it| it.cluster_version) >= Some(ClusterVersion::V10));
+    met.iter().any(|(node, met)| match met {
+        Some(met) => met.affiliation.0.is_none(),
+        None => !is_finished && roster.versions(*node).newest < ClusterVersion::V10,
     })
 }

@@ -54,6 +54,8 @@ pub(crate) trait Process: Send + Sync {
     }
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
+    /// Makes a connection and drops it, without any handshake that would need the other process to run.
+    fn reach<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<()>>;
 }
 
 #[derive(Clone, Copy)]

@@ -4,11 +4,28 @@
 Promised (docs/troubleshooting.md, When a zone is down): it "keeps its seat for 30 seconds, unless another is asked to stop".
 Cause: a seat was vacated after 3 s of any silence.
 """
+import ssl
+
 from ops_common import *
 
 
-def body():
-    with Nodes(SIX) as c:
+class Secured(Nodes):
+    """With TLS, whose handshake a frozen process does not answer."""
+
+    def __init__(self, roles):
+        super().__init__(roles)
+        secrets = f"{self.dir}/secrets"
+        assert self.cli("secrets", "--dir", secrets).returncode == 0
+        self.flags, self.tls = ["--secrets", f"{secrets}/hosts/localhost"], ssl.create_default_context(cafile=f"{secrets}/ca.pem")
+        with open(f"{secrets}/keys/admin.key") as key:
+            self.headers = {"Authorization": f"Bearer {key.read().strip()}"}
+
+    def ask(self, *request, **options):
+        return super().ask(*request, headers=self.headers, **options)
+
+
+def play(kind):
+    with kind(SIX) as c:
         c.up()
         c.signal("c1", signal.SIGSTOP)
         time.sleep(8)
@@ -25,4 +42,4 @@ def body():
         return not until(c.takes_writes, 20) and "the member that was stopped did not come back"
 
 
-judge(body)
+judge(lambda: play(Nodes) or play(Secured))

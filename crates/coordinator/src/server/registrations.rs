@@ -80,8 +80,8 @@ impl Coordinator {
         let name = &registration.member.name;
         match tokio::join!(biased; self.running_twin(registration), self.running_namesake(registration)) {
             (Some(address), _) => Some(format!(
-                "this is a copy of the cluster that is running at {address}, which has nodes of an older build; upgrade those, or \
-                 start all nodes of the copy where they cannot reach them"
+                "this is a copy of the cluster that is running at {address}, which has nodes of an older build, or silent ones \
+                 that may have it; upgrade and start those, or start all nodes of the copy where they cannot reach them"
             )),
             (_, Some(address)) => Some(format!("{name} is running at {address}; to replace it, stop that one first")),
             (None, None) => None,

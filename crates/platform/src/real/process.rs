@@ -184,6 +184,10 @@ impl Process for RealProcess {
             }
         })
     }
+
+    fn reach<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move { TcpStream::connect(&*self.names.resolve(address).await?).await.map(drop) })
+    }
 }
 
 fn start_at_normal_priority(runtime: Handle, job: impl FnOnce() + Send + 'static) {

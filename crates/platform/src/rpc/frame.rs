@@ -34,13 +34,13 @@ pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// Opens a connection for calls. Gives the peer's introduction.
 pub async fn greet_as_caller(stream: &mut dyn Stream, ours: Supported) -> io::Result<Introduction> {
-    greet(stream, ours).await?;
+    let cluster_version = Some(greet(stream, ours).await?.oldest);
     let mut frame = Vec::new();
     loop {
         let read = frame.len();
         match parse(&frame)? {
             Parsed::Frame { header, body, .. } if header.kind == Kind::Introduction => {
-                return body::decode(body).map_err(damage);
+                return Ok(Introduction { cluster_version, ..body::decode(body).map_err(damage)? });
             }
             Parsed::Missing(bytes) if bytes <= MAX_INTRODUCTION_BYTES => frame.resize(read + bytes, 0),
             _ => return Err(damage("the peer did not introduce itself")),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -89,6 +89,9 @@ pub struct Introduction {
     pub partner: Since<8, Option<String>>,
     /// The members that it has met. Builds of cluster version 9 neither tell this nor are told.
     pub affiliation: Since<10, Option<Affiliation>>,
+    /// The oldest that it still serves, as its hello has told the caller.
+    #[serde(skip)]
+    pub cluster_version: Option<ClusterVersion>,
 }
 
 impl Introduction {

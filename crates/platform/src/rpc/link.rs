@@ -261,12 +261,10 @@ impl Link {
         greeted
     }
 
-    /// Whether the peer's machine takes a connection, on which its process then says nothing. It waits so long for each.
+    /// Whether the peer's process says nothing, though its machine takes a connection. It waits so long for each.
     pub async fn finds_frozen(&self, rpc: &Rpc, max_wait: Duration) -> bool {
-        let Ok(Ok(mut stream)) = timeout(max_wait, rpc.0.host.process.connect(self.peer.address())).await else {
-            return false;
-        };
-        timeout(max_wait, frame::greet_as_caller(&mut *stream, rpc.versions())).await.is_err()
+        timeout(max_wait, self.greet(rpc)).await.is_err()
+            && matches!(timeout(max_wait, rpc.0.host.process.reach(self.peer.address())).await, Ok(Ok(())))
     }
 
     async fn greet(&self, rpc: &Rpc) -> io::Result<(Box<dyn Stream>, Introduction)> {

@@ -241,4 +241,8 @@ impl Process for SimProcess {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Box::pin(socket::connect(self.this(), address))
     }
+
+    fn reach<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move { self.connect(address).await.map(drop) })
+    }
 }
