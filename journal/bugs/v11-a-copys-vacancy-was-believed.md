@@ -39,4 +39,9 @@ The tests are the last three stories of `testing/sim/tests/addresses/vetting.rs`
 
 Beside a vacant seat, if both survivors restart and one has a disk from before its last start, they wait for the third. That is just what the copy looks like, so no rule could do both. An empty disk in its place ends the wait.
 
+## What is left
+
+An independent test played the story with an empty disk at c1, and a copy at the same addresses (`copys_vacancy_is_believed_by_an_empty_member.py`). The copy's history wins. That is two disks out of place, and an empty one has no tenure to compare.
+To wait there would stop every cluster whose two survivors restart while one has lost its disk. The status no longer advises an empty disk unless no directory has been in a copy.
+
 At version 9, a copy's log can still win if one of the three members never ran in the copy, or if the original has seen as late a term. To wait there would stop a cluster for one older disk with all three running.

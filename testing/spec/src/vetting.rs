@@ -52,6 +52,9 @@ enum Stray {
     Copy,
     /// At cluster version 9. The copy is then known only if all of its members have run, and its log is of a later term than the others have seen.
     CopyWithoutStamps,
+    /// Any stamp may be missing, and the copy's term may be the original's. But the peers that vote take part when its disk comes, and
+    /// nobody restarts afterwards. It has no other vacancy than they have.
+    CopyBesideVoters,
 }
 
 #[derive(Debug)]
@@ -311,6 +314,7 @@ impl Vetting {
     fn restart(&self, state: &mut State, process: usize, start: Start) -> Option<()> {
         let it = state.processes[process];
         require(it.role != Role::Off && (it.role != Role::Vetting || matches!(start, Start::FromCopy(..))))?;
+        require(self.stray != Stray::CopyBesideVoters || !state.processes.iter().any(Process::is_a_copys))?;
         let may_forget = !state.processes.iter().any(|it| it.has_forgotten);
         let started = Process { role: Role::Vetting, heard: None, is_unproven: true, applied: 0, stamp: 0, ..it };
         state.processes[process] = match start {
@@ -323,7 +327,17 @@ impl Vetting {
                 let (disk, known) = (Disk { term: log.last().term, log }, Tenures::default());
                 Process { disk, known, ballot: known, has_forgotten: true, ..started }
             }
-            Start::FromCopy(len, seating) if self.stray != Stray::Machine => {
+            Start::FromCopy(1, seating) if self.stray == Stray::CopyBesideVoters => {
+                let votes = |&other: &usize| other != process && !state.committed.has_vacated(other);
+                let voters = Vec::from_iter(THREE.into_iter().filter(votes));
+                require(may_forget && voters.iter().all(|&it| state.processes[it].applied == state.committed.len))?;
+                require(state.work_together(voters[0], voters[voters.len() - 1]))?;
+                require(seating == Seating::Full || seating == state.committed.last().seating)?;
+                let log = state.committed.prefix(1)?.with(Entry { term: LAST_TERM, seating, is_foreign: true })?;
+                let (disk, known) = (Disk { term: LAST_TERM, log }, [(1, u8::MAX); 3]);
+                Process { disk, known, ballot: known, has_forgotten: true, ..started }
+            }
+            Start::FromCopy(len, seating) if matches!(self.stray, Stray::Copy | Stray::CopyWithoutStamps) => {
                 let copied =
                     state.committed.prefix(len).filter(|_| len < state.committed.len && !state.has_had_a_copy)?;
                 let term = if self.stray == Stray::Copy { copied.last().term } else { LAST_TERM } + 1;
@@ -618,6 +632,11 @@ fn holds_with_a_copys_disk() {
 #[test]
 fn holds_without_stamps_for_a_copy_of_a_later_term() {
     assert_holds(Vetting::new(None, Stray::CopyWithoutStamps).checker().threads(4));
+}
+
+#[test]
+fn holds_with_any_stamps_and_term_beside_voters_that_run_on() {
+    assert_holds(Vetting::new(None, Stray::CopyBesideVoters).checker().threads(4));
 }
 
 #[test]

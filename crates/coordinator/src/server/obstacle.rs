@@ -65,8 +65,9 @@ impl Coordinator {
                 format!(
                     "the coordinator's member at {me} waits for {third}. Only the better of its log and that at {peer} has this \
                      seat vacant, so either that directory has been in a copy of this cluster, or the other is an older copy. \
-                     Start {third} with its disk, or put the right directory back. If one is certainly an older copy, it will \
-                     do to stop its node, move it aside, and start that with an empty one. Delete nothing",
+                     Start {third} with its disk, or put the right directory back. Any other way loses acknowledged writes \
+                     if either directory has been in a copy. If that is certainly not so, stop the node with the older one, move \
+                     that aside, and start it with an empty one. Delete nothing",
                     third = address(silent),
                     peer = address(peer)
                 )
