@@ -10,4 +10,4 @@
 
 **The test.** `lookups_beside_top_hits_pass_memory.py`, and `copies_share_their_lists_and_not_their_words`.
 
-**What it cost.** Each search walks its query once more. A shared list is encoded as a `Vec` was, so the record of the last release has the new spelling of the type too.
+**What it cost.** Each search walks its query once more. Terms that are spelt out in a body are charged three times their size more than before, which only the smallest nodes can notice. A shared list is encoded as a `Vec` was, so the record of the last release has the new spelling of the type too.

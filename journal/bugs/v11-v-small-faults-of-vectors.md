@@ -14,7 +14,7 @@
 
 **The cause.** The first kept the highest values, and not all whose scores tie. The fourth charged for a vector as for a text. In the fifth, one loop looked at all fields in their order.
 
-**The fix.** Values are compared by the scores that they give. Aggregations count the fused hits that reach the minimum, as the total does. The union is a sum. Vectors are charged at their size. Each index has 32 fields looked at in its turn. A pattern gets a 400, since several deletes could not share one key. The last is as in OpenSearch, and as the contract says, so only the guide has changed.
+**The fix.** Values are compared by the scores that they give. Aggregations count the fused hits that reach the minimum, as the total does. The union is a sum. Vectors are charged at their size, and so is all outside the objects, since `amplify` then had a long text refused. Each index has 32 fields looked at in its turn. A pattern gets a 400, since several deletes could not share one key. The last is as in OpenSearch, and as the contract says, so only the guide has changed.
 
 **The test.** `vector_scores.rs` and `hybrid.rs` of the API's tests, and `inner_hits_of_many_pictures_are_refused.py`.
 

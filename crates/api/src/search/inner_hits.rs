@@ -17,9 +17,9 @@ use epochal_dsl::query::nested::AskedHits;
 use epochal_dsl::render::{Quoted, emit, escaped_len};
 use epochal_gateway::{Visible, has_vectors, matches_object, rank_objects};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Document, Hit, Nested, NestedId, Query, Seq, SortBy, SourceFilter};
+use epochal_model::{Document, Field, Hit, Nested, NestedId, Query, Schema, Seq, SortBy, SourceFilter};
 use epochal_platform::in_proportion_to;
-use epochal_source::{Location, NestedObject, Objects, Projection, hide_source, locate_nested, vectors};
+use epochal_source::{Location, NestedObject, Objects, Projection, flat_objects, hide_source, locate_nested, vectors};
 use futures::future::{BoxFuture, FutureExt};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -29,8 +29,10 @@ use std::sync::Arc;
 const MAX_LISTS: usize = 16;
 /// The most that a record takes while it is made and searched, for each byte of its source and view of a value.
 const RECORD_EXPANSION: usize = 64;
-/// A vector is only read, into a float for each two bytes at most.
-const VECTOR_EXPANSION: usize = 2;
+/// The rest of a source is only read, at worst into a float for each two bytes.
+const OTHER_EXPANSION: usize = 2;
+/// A shorter one is charged for as if all of it were recorded.
+const SHORT_SOURCE_BYTES: usize = 64 << 10;
 /// Making a record and searching it are each like scanning its source so many times.
 const WORK_FOR_A_BYTE: usize = 64;
 const WORK_IN_A_MILLISECOND: usize = 512 << 10;
@@ -55,18 +57,11 @@ pub async fn write(
         }
     }
     let views = schema.max_views_of_a_value(&vec![true; schema.fields.len()]);
-    let mut vector_fields = Vec::from_iter(schema.fields.iter().filter(|field| field.vector().is_some()));
-    vector_fields.sort_unstable_by_key(|field| &field.path);
     for ((hit, document), out) in hits.iter().zip(documents).zip(outs) {
         let source = document.source.as_deref().unwrap_or_default();
         let scratch = meter.account.part();
-        // A record has nothing of a vector, and those may be nearly all of a source.
-        let locate = || vectors::locate_each(source, &vector_fields);
-        let spans = if vector_fields.is_empty() { Vec::new() } else { in_proportion_to(source.len(), locate)? };
-        let of_vectors: usize = spans.into_iter().flatten().map(|span| span.len()).sum();
-        meter
-            .on(&scratch)
-            .spend(RECORD_EXPANSION * views * (source.len() - of_vectors) + VECTOR_EXPANSION * of_vectors)?;
+        let recorded = if source.len() > SHORT_SOURCE_BYTES { bytes_in_record(schema, source)? } else { source.len() };
+        meter.on(&scratch).spend(RECORD_EXPANSION * views * recorded + OTHER_EXPANSION * (source.len() - recorded))?;
         let work = WORK_FOR_A_BYTE * views * source.len();
         let (record, locations) = in_proportion_to(work, || locate_nested(schema, document.epoch, source))?;
         // N-grams make more words than were allowed for.
@@ -76,6 +71,19 @@ pub async fn write(
         searcher.reader.give_way((work / WORK_IN_A_MILLISECOND).try_into().unwrap_or(u32::MAX)).await?;
     }
     Ok(())
+}
+
+/// How much of a source its record is made of. That has nothing outside the nested objects, and nothing of their vectors.
+fn bytes_in_record(schema: &Schema, source: &[u8]) -> Result<usize> {
+    let outermost = Vec::from_iter(schema.nested.iter().filter(|path| schema.nested_around(path).is_none()));
+    let is_nested_vector = |field: &&Field| field.vector().is_some() && schema.nested_around(&field.path).is_some();
+    let mut fields = Vec::from_iter(schema.fields.iter().filter(is_nested_vector));
+    fields.sort_unstable_by_key(|field| &field.path);
+    in_proportion_to((1 + outermost.len()) * source.len(), || {
+        let of_objects: usize = outermost.iter().flat_map(|path| flat_objects(source, path)).map(str::len).sum();
+        let of_vectors: usize = vectors::locate_each(source, &fields)?.into_iter().flatten().map(|it| it.len()).sum();
+        Ok(of_objects.saturating_sub(of_vectors))
+    })
 }
 
 /// A list with its queries rewritten, and its options checked against the mapping.
