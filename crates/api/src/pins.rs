@@ -37,7 +37,7 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     body.finish()?;
     request.params.finish()?;
     let Read { value: found, epoch: seen, stale, .. } = check(&request, index, min_epoch, None).await?;
-    let purpose = || PinPurpose { application: request.application, ..PinPurpose::default() };
+    let purpose = || purpose_of(&request, false);
     let Request { gateway, deadline, .. } = request;
     let open =
         |name| gateway.open_pin_for(purpose(), Some((name, Vec::new())), deadline.now, keep_alive, deadline.left());
@@ -145,6 +145,12 @@ pub fn parse_use(json: Json) -> Result<PinUse> {
     let pin = decode(&json::string("id", pit.require("id")?)?)?;
     let keep_alive = pit.read("keep_alive", |name, time| parse_keep_alive(name, &json::string(name, time)?))?;
     pit.finish().map(|()| PinUse { pin, keep_alive })
+}
+
+/// Whose share a request's pin counts against.
+pub(crate) fn purpose_of(request: &Request, chooses_writes: bool) -> PinPurpose {
+    let owner = Some(request.owner).filter(|&owner| owner != 0 && !request.is_admin);
+    PinPurpose { application: request.application, owner, chooses_writes }
 }
 
 pub fn parse_keep_alive(name: &str, text: &str) -> Result<Duration> {

@@ -161,6 +161,8 @@ pub enum Intent {
         others: Since<9, Option<Vec<IndexId>>>,
         /// See [`PinInfo::holder`](crate::PinInfo::holder).
         holder: Since<9, Option<epochal_model::Application>>,
+        /// See [`PinInfo::owner`](crate::PinInfo::owner).
+        owner: Since<11, Option<u64>>,
     },
     /// Change the settings of all of these indexes that still exist, or of none.
     ChangeSettings(Vec<IndexId>, SettingsChange),
@@ -199,6 +201,8 @@ pub enum Intent {
         now: WallTime,
         /// See [`PinInfo::holder`](crate::PinInfo::holder).
         holder: Since<9, Option<epochal_model::Application>>,
+        /// See [`PinInfo::owner`](crate::PinInfo::owner).
+        owner: Since<11, Option<u64>>,
     },
     /// Keeps a script under an id, or without a source forgets it.
     /// If the flag is set, it is refused where it would replace another script.

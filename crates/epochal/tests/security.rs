@@ -802,6 +802,19 @@ fn one_application_cannot_take_all_the_points_in_time() {
 }
 
 #[test]
+fn one_key_of_the_default_application_cannot_take_all_the_points_in_time() {
+    let ((cluster, secrets), admin, partner) = with_added_key(json!({"indexes": ["shop"]}));
+    let [reader, writer] = ["read", "write"].map(|right| secrets.client(&cluster, right));
+    admin.put("/shop/_doc/1?timeout=25s", json!({})).ok();
+    let open = |client: &Client, path: &str| client.send("POST", &format!("/shop/{path}=1h&timeout=25s"), "").status;
+    let paths = ["_search/point_in_time?keep_alive", "_search?scroll"];
+    let opened = paths.into_iter().cycle().take_while(|path| open(&reader, path) == 200).count();
+    assert_eq!((opened, paths.map(|path| open(&reader, path))), (200, [429; 2]));
+    assert_eq!([&writer, &partner, &admin].map(|other| open(other, paths[1])), [200; 3]);
+    assert_eq!(writer.post("/shop/_update_by_query", json!({})).ok()["updated"], 1);
+}
+
+#[test]
 fn one_limited_key_cannot_take_all_the_room_for_fields() {
     let (_cluster, admin, partner) = with_added_key(json!({"right": "write", "indexes": ["partner-*"]}));
     let wide = serde_json::Value::from_iter((0..900).map(|number| (format!("{number:x<240}"), 1)));

@@ -39,7 +39,7 @@ pub struct MappingChange {
     pub analyzers: Option<Analyzers>,
     /// Replaces [`Schema::options`].
     pub options: Since<8, Option<Box<crate::MappingOptions>>>,
-    /// Fields that are mapped already, and are to have these [`Field::search_options`].
+    /// Fields that are mapped already, and are to have these [`Field::search_options`]. See also [`Schema::recopied`].
     pub updated_fields: Since<8, Vec<Field>>,
 }
 
@@ -178,6 +178,20 @@ impl Schema {
         schema.templates = change.templates.unwrap_or(schema.templates);
         schema.meta = change.meta.or(schema.meta);
         Ok(schema)
+    }
+
+    /// The mapping with the `copy_to` that a change gives its fields, if any is new. No document may have been written with it
+    /// yet, since a version's postings are removed by making them again.
+    pub fn recopied(&self, change: &MappingChange) -> Option<Schema> {
+        let mut recopied = None;
+        for field in &change.updated_fields.0 {
+            if let Some((id, known)) =
+                self.find(&field.name).filter(|(_, it)| !it.copy_targets().eq(field.copy_targets()))
+            {
+                recopied.get_or_insert_with(|| self.clone()).fields[usize::from(id.0)] = known.copying_as(field);
+            }
+        }
+        recopied
     }
 
     /// Refuses analyzers that would make other words of stored documents, whose postings could then never be removed, or

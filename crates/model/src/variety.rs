@@ -126,6 +126,15 @@ impl Field {
         self.options.sort_unstable();
     }
 
+    /// The same field, with the `copy_to` of another.
+    pub fn copying_as(&self, other: &Field) -> Field {
+        let mut field = self.clone();
+        field.options.retain(|option| !matches!(option, FieldOption::CopyTo(_)));
+        field.options.extend(other.copy_targets().map(|target| FieldOption::CopyTo(target.into())));
+        field.options.sort_unstable();
+        field
+    }
+
     /// Whether both make the same of any value, though they may be searched otherwise.
     pub fn is_indexed_as(&self, other: &Field) -> bool {
         let mut alike = self.clone();

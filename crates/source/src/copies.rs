@@ -7,11 +7,14 @@ use epochal_model::{Error, Field, Schema};
 /// and a fault that lies among those alone is let be, since an earlier release may have taken it.
 pub fn check_copies(known: &Schema, fields: &[Field], objects: &[String], nested: &[String]) -> Result<(), Error> {
     let check_known = |field, target| check(field, target, &known.fields, &known.objects, &known.nested);
+    let is_known = |field: &Field, target| {
+        known.find(&field.name).is_some_and(|(_, known)| known.copy_targets().any(|it| it == target))
+    };
     for field in known.fields.iter().chain(fields) {
         for target in field.copy_targets() {
             match check_known(field, target) {
                 Ok(()) => check(field, target, fields, objects, nested)?,
-                Err(error) if known.find(&field.name).is_none() => return Err(error),
+                Err(error) if !is_known(field, target) => return Err(error),
                 Err(_) => {}
             }
         }

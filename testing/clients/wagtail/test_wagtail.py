@@ -20,8 +20,19 @@ django.setup()
 
 # These need the settings.
 from wagtail.models import Page
+from wagtail.search import index
 from wagtail.search.backends import get_search_backend
 from wagtail.search.query import Fuzzy, Phrase, PlainText
+
+
+class Offer(Page):
+    """All types of page share an index, in which this one gives the title another `copy_to`."""
+
+    search_fields = Page.search_fields + [index.SearchField("title", boost=10)]
+
+    class Meta:
+        app_label = "wagtailcore"
+        proxy = True
 
 
 def titles(results):

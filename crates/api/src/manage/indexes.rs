@@ -170,7 +170,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
     if !is_restoring {
         request.check_from_version_10(idle_options::check(as_sent)).await?;
     }
-    let keeps_term_vectors = request.analysis_rules().await? >= AnalysisRules::V11;
+    let is_at_11 = request.analysis_rules().await? >= AnalysisRules::V11;
     let change = |schema: &Schema| {
         let (mut mappings, has_defaults) = (as_sent.clone(), settings::gives_defaults(schema));
         idle_options::remove(
@@ -179,7 +179,7 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
                 warnings: request.warnings,
                 is_from_old_template: false,
                 has_defaults,
-                keeps_term_vectors,
+                keeps_term_vectors: is_at_11,
             },
         );
         let work = super::definition::work_of_reading(&mappings);
@@ -201,7 +201,9 @@ pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
             epochal_platform::in_proportion_to(work, || epochal_source::check_omissions(schema, as_sent))?;
         }
         let is_updated = |field: &mut epochal_model::Field| {
-            schema.find(&field.name).is_some_and(|(_, known)| !known.is_defined_as(field) && known.is_indexed_as(field))
+            let Some((_, known)) = schema.find(&field.name) else { return false };
+            !known.is_defined_as(field)
+                && (known.is_indexed_as(field) || is_at_11 && known.copying_as(field).is_indexed_as(field))
         };
         change.updated_fields.0 =
             epochal_platform::in_proportion_to(work, || change.fields.extract_if(.., is_updated).collect());

@@ -322,19 +322,30 @@ impl SearchBody {
         self.slice.map(|(number, _)| number)
     }
 
-    /// Such a scroll goes through one index after another, so its hits must need no order.
-    pub fn check_scroll_of_several(&self) -> Result<()> {
-        let is_unordered = match &self.sort[..] {
-            [] => self.query.as_ref().is_none_or(|query| query.get("match_all").is_some()),
-            [key] => key == "_doc" || key.as_object().is_some_and(|keys| keys.keys().eq(["_doc"])),
-            _ => false,
+    /// Whether each page of a scroll of several indexes must be merged from all. Otherwise it goes through one after another.
+    pub fn must_merge_scroll(&self, version: ClusterVersion) -> Result<bool> {
+        let keys = Vec::from_iter(self.sort.iter().flat_map(|entry| {
+            entry.as_object().into_iter().flat_map(|keys| keys.keys().map(String::as_str)).chain(entry.as_str())
+        }));
+        let is_unordered = match self.sort.len() {
+            0 => self.query.as_ref().is_none_or(|query| query.get("match_all").is_some()),
+            entries => entries == 1 && keys == ["_doc"],
         };
-        if !is_unordered || self.aggregations.is_some() || self.suggest.is_some() {
+        if is_unordered && self.aggregations.is_none() && self.suggest.is_none() {
+            return Ok(false);
+        }
+        // An older gateway would misread its id, and a batch of writes is for one index.
+        if version < ClusterVersion::V11 || self.chooses_writes {
             return Err(Failure::illegal(
                 "a scroll of several indexes needs a [sort] by [_doc] alone, and no [aggs] or [suggest]",
             ));
         }
-        Ok(())
+        if keys.len() > 1 && keys.contains(&"_doc") {
+            return Err(Failure::illegal(
+                "a scroll of several indexes cannot sort by [_doc] beside other keys; leave it out, as ties keep an order anyway",
+            ));
+        }
+        Ok(true)
     }
 
     /// A page of a scroll. Only one of them has to look at every match.

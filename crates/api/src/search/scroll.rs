@@ -18,7 +18,7 @@ use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
 use epochal_dsl::params::Params;
 use epochal_dsl::render::{Quoted, emit};
-use epochal_gateway::{Pin, PinPurpose, PinUse, Read, ReadOptions, Reader};
+use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Account, Epoch, Error, ErrorKind, Index, IndexId, Total, Value, WallTime};
 use epochal_platform::in_proportion_to;
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,13 @@ struct Cursor {
     /// All of its indexes, by number, if they score by the statistics of all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pooled: Vec<u32>,
+    /// If its hits are merged from all of `indexes`, the place in each, from the last to the first. None is then ever finished.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    places: Vec<Place>,
 }
+
+/// The engine's sort values of the last hit that a scroll has taken from an index.
+pub(super) type Place = Option<Vec<Option<Value>>>;
 
 /// What an id holds besides its pin. Clients can forge one, so it is trusted no more than a request.
 #[derive(Serialize, Deserialize)]
@@ -156,7 +162,7 @@ impl Scroll {
             };
             Box::pin(request.gateway.mark_as_sliced(unmarked, request.deadline.left())).await?;
             let indexes = (!std::mem::replace(&mut is_again, true)).then_some((name.as_str(), others));
-            let purpose = PinPurpose { application: request.application, chooses_writes: body.chooses_writes };
+            let purpose = pins::purpose_of(request, body.chooses_writes);
             let opened = request.gateway.open_pin_for(purpose, indexes, now, keep_alive, request.deadline.left()).await;
             let mut scroll = match opened {
                 // It stands for no index by now, or for several.
@@ -284,10 +290,14 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         {
             cursor.names = Some(body.selection.parts_that_count(names).into());
         }
-        if indexes.len() > 1 {
-            body.check_scroll_of_several()?;
-            cursor.pooled = if body.pools_statistics { cursor.indexes.clone() } else { Vec::new() };
+        if indexes.len() > 1 && body.must_merge_scroll(reader.cluster_version())? {
+            cursor.places = vec![None; indexes.len()];
+        } else if indexes.len() > 1 && body.pools_statistics {
+            cursor.pooled = cursor.indexes.clone();
         }
+    }
+    if !cursor.places.is_empty() {
+        return Box::pin(merged_page(reader, body, cursor)).await;
     }
 
     let all = reader.indexes();
@@ -325,6 +335,27 @@ async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<
         None => several::run(reader, body, Vec::new()).await?,
     };
     answer.hits.found.total = Total::Exactly(*cursor.total.get_or_insert(0));
+    Ok((answer, cursor))
+}
+
+/// A page of a scroll of several indexes whose hits have an order. Each index goes on from its own place.
+async fn merged_page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
+    if cursor.places.len() != cursor.indexes.len() {
+        return Err(not_a_scroll_id());
+    }
+    let (all, mut indexes) = (reader.indexes(), Vec::new());
+    for &number in cursor.indexes.iter().rev() {
+        let index = all.iter().find(|index| index.id.0 == number).ok_or_else(ended)?;
+        reader.check_open(index)?;
+        meter_of(reader).check_time()?;
+        indexes.push(body.resolve(reader, index.clone())?);
+    }
+    let of_page = body.for_scroll(None, body.size(), cursor.total.is_none());
+    let mut answer = several::run_from(reader, &of_page, indexes, &cursor.places).await?;
+    for (hit, &origin) in answer.hits.found.hits.iter().zip(&answer.hits.origins) {
+        cursor.places[origin] = Some(hit.sort.to_vec());
+    }
+    answer.hits.found.total = Total::Exactly(*cursor.total.get_or_insert(answer.hits.total().0));
     Ok((answer, cursor))
 }
 

@@ -8,6 +8,7 @@ use super::lookups;
 use super::one::run_on;
 use super::plan::Plan;
 use super::rescore::Rescorer;
+use super::scroll::Place;
 use crate::names::Resolved;
 use crate::request::meter_of;
 use epochal_compat::ClusterVersion;
@@ -75,6 +76,16 @@ fn filters_with_min_scores(aggregations: &Json) -> Vec<&Json> {
 }
 
 pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) -> Result<Answer> {
+    run_from(reader, body, resolved, &[]).await
+}
+
+/// The same for a page of a scroll, given its place in each index.
+pub(super) async fn run_from(
+    reader: &Reader,
+    body: &SearchBody,
+    resolved: Vec<Resolved>,
+    places: &[Place],
+) -> Result<Answer> {
     let indexes = Vec::from_iter(resolved.iter().map(|it| it.index.clone()));
     let meter = meter_of(reader);
     let (from, mut of_each) = body.for_each_index(&indexes, meter)?;
@@ -96,6 +107,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, resolved: Vec<Resolved>) ->
     let (mut rows, mut orders, mut parts) = (Vec::new(), Vec::<Order>::new(), Vec::new());
     let mut max_score = None;
     for (origin, index) in resolved.iter().enumerate() {
+        of_each.scrolls_after = places.get(origin).cloned().or(of_each.scrolls_after);
         let Answer { hits: Hits { found, documents, highlights, extras, order, .. }, aggregations, .. } =
             run_on(reader, &of_each, index.clone()).await?;
         orders.push(order);

@@ -154,8 +154,10 @@ pub struct PinInfo {
     pub opened: Since<7, Option<WallTime>>,
     /// Whether it is a client's though it has no index, and so outlives the deletion of any.
     pub is_of_scroll: Since<8, bool>,
-    /// The application whose share it counts against. The default one has no limit but that of all.
+    /// The application whose share it counts against, unless that is the default one.
     pub holder: Since<9, Option<epochal_model::Application>>,
+    /// Otherwise the API key whose share it counts against. An admin's key has no limit but that of all.
+    pub owner: Since<11, Option<u64>>,
     /// The source's epoch, if it keeps a follower's [sync point](crate::SyncPoint). A fenced cluster's has its own.
     pub source_epoch: Since<10, Option<Epoch>>,
 }

@@ -94,7 +94,14 @@ impl State {
         };
         let epoch = self.sealed;
         let old = old.clone();
-        let mut schema = old.schema.changed(change, epoch)?;
+        let recopied = old.schema.recopied(&change).filter(|_| self.roster.cluster_version >= ClusterVersion::V11);
+        if recopied.is_some() && self.has_had_writes(old.id, draft) {
+            return Err(ErrorKind::IllegalArgument.because(format!(
+                "a field's [copy_to] cannot be changed once [{}] has been written to; reindex into a new index",
+                old.name
+            )));
+        }
+        let mut schema = recopied.as_ref().unwrap_or(&old.schema).changed(change, epoch)?;
         schema.fields[old.schema.fields.len()..]
             .iter_mut()
             .for_each(|it| it.give_rules_of_new_field(self.roster.cluster_version));
@@ -109,6 +116,15 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    /// Those of this epoch count too.
+    pub(super) fn has_had_writes(&self, index: IndexId, draft: &Draft) -> bool {
+        // A promotion raises the seqs of the indexes that it finds to those with which later ones begin.
+        let promotion = self.catalog.replication.0.following.as_ref().and_then(|following| following.promotion);
+        let is_later = promotion.zip(self.catalog.entry(index)).is_some_and(|(it, entry)| entry.created > it.epoch);
+        let first = if is_later { self.first_seq() } else { 0 };
+        self.next_seqs.get(&index).is_some_and(|&next| next > first) || draft.shares.iter().any(|it| it.index == index)
+    }
+
     pub(super) fn replace_schema(&mut self, old: &Index, schema: Schema, draft: &mut Draft) {
         let (epoch, keeps_rules) = (self.sealed, FormerRules::are_needed(&old.schema, &schema));
         let limits_of = |schema: &Schema| {
@@ -119,6 +135,11 @@ impl State {
             || schema.write_block() != old.schema.write_block()
             || schema.is_closed() != old.schema.is_closed()
             || schema.leniency() != old.schema.leniency()
+            || schema
+                .fields
+                .iter()
+                .zip(&old.schema.fields)
+                .any(|(new, old)| !new.copy_targets().eq(old.copy_targets()))
             || self.roster.cluster_version >= ClusterVersion::V11 && limits_of(&schema) != limits_of(&old.schema);
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
             || schema.unknown_fields_in != old.schema.unknown_fields_in

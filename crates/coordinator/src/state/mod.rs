@@ -435,17 +435,17 @@ impl State {
             Intent::Repartition { after, count } => self.repartition(after, count),
             Intent::AdvanceTransfer(stride) => Ok(self.advance_transfer(stride)),
             Intent::OpenPin { index, keep_alive, token } => {
-                self.open_pin(index.as_deref(), false, keep_alive, token, None, None)
+                self.open_pin(index.as_deref(), false, keep_alive, token, None, (None, None))
             }
-            Intent::OpenPointInTime { index, keep_alive, token, now, others, holder } => {
-                let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), holder.0)?;
+            Intent::OpenPointInTime { index, keep_alive, token, now, others, holder, owner } => {
+                let opened = self.open_pin(Some(&index), false, keep_alive, token, Some(now), (holder.0, owner.0))?;
                 if let (Outcome::Opened(pin), Some(others), None) = (&opened, others.0, self.point_to_pin()?) {
                     self.kept_by_pins.0.insert(*pin, others);
                 }
                 Ok(opened)
             }
-            Intent::OpenScroll { keep_alive, token, now, holder } => {
-                self.open_pin(None, true, keep_alive, token, Some(now), holder.0)
+            Intent::OpenScroll { keep_alive, token, now, holder, owner } => {
+                self.open_pin(None, true, keep_alive, token, Some(now), (holder.0, owner.0))
             }
             Intent::PinPresent(keep_alive, token) => self.pin_present(keep_alive, token),
             Intent::ChangeReplication(change) => self.change_replication(change),

@@ -28,7 +28,7 @@ impl State {
         keep_alive: Duration,
         token: u64,
         opened: Option<WallTime>,
-        holder: Option<Application>,
+        (holder, owner): (Option<Application>, Option<u64>),
     ) -> Result<Outcome, Error> {
         let point = self.point_to_pin()?;
         let epoch = point.map_or(self.sealed, |point| point.epoch);
@@ -40,6 +40,7 @@ impl State {
             opened: Since(opened),
             is_of_scroll: Since(is_of_scroll),
             holder: Since(holder),
+            owner: Since(owner),
             source_epoch: Since(
                 point.map(|point| point.source_epoch).or(self.catalog.replication.0.fenced.and(Some(epoch))),
             ),
@@ -47,14 +48,14 @@ impl State {
     }
 
     pub(super) fn pin_present(&mut self, keep_alive: Duration, token: u64) -> Result<Outcome, Error> {
-        let (pin, (index, opened, is_of_scroll, holder, source_epoch)) =
+        let (pin, (index, opened, is_of_scroll, holder, owner, source_epoch)) =
             (Pin { epoch: self.sealed, token }, Default::default());
-        self.add_pin(PinInfo { pin, index, keep_alive, opened, is_of_scroll, holder, source_epoch })
+        self.add_pin(PinInfo { pin, index, keep_alive, opened, is_of_scroll, holder, owner, source_epoch })
     }
 
     fn add_pin(
         &mut self,
-        info @ PinInfo { pin, keep_alive, holder: Since(holder), .. }: PinInfo,
+        info @ PinInfo { pin, keep_alive, holder: Since(holder), owner: Since(owner), .. }: PinInfo,
     ) -> Result<Outcome, Error> {
         let is_clients = info.is_clients();
         // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
@@ -66,10 +67,11 @@ impl State {
         if open >= MAX_PINS {
             return Err(ErrorKind::Overloaded.because(format!("{MAX_PINS} points in time are open; close some")));
         }
-        let (own, left) =
-            (self.catalog.pins.iter().filter(|info| info.holder.0 == holder).count(), MAX_PINS - open - 1);
-        if holder.is_some() && (left < RESERVED_PINS || !is_fair(own + 1, left)) {
-            let reason = format!("this application has {own} points in time, which is its whole share; close some");
+        let own = self.catalog.pins.iter().filter(|info| (info.holder.0, info.owner.0) == (holder, owner)).count();
+        let (left, has_share) = (MAX_PINS - open - 1, holder.is_some() || owner.is_some());
+        if holder.is_some() && left < RESERVED_PINS || has_share && !is_fair(own + 1, left) {
+            let who = if holder.is_some() { "application" } else { "API key" };
+            let reason = format!("this {who} has {own} points in time, which is its whole share; close some");
             return Err(ErrorKind::Overloaded.because(reason));
         }
         let life = if is_clients { keep_alive.min(UNCLAIMED_PIN_LIFE) } else { keep_alive };

@@ -174,6 +174,7 @@ fn a_point_in_time_keeps_another_index_only_if_it_has_named_that() {
                 now: WallTime(0),
                 others,
                 holder: Since(None),
+                owner: Since(None),
             },
         );
         assert!(state.renew(Pin { epoch: state.sealed, token: 7 }, 9 * minute));
@@ -193,11 +194,11 @@ fn an_alias_of_a_pinned_epoch_does_not_come_to_mean_the_index_that_is_left() {
             Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), aliases.into()),
         );
     }
-    let (index, others, holder) = ("things".into(), Since(Some(Vec::new())), Since(None));
+    let (index, others, holder, owner) = ("things".into(), Since(Some(Vec::new())), Since(None), Since(None));
     decide(
         &mut state,
         3,
-        Intent::OpenPointInTime { index, keep_alive: 9 * minute, token: 7, now: WallTime(0), others, holder },
+        Intent::OpenPointInTime { index, keep_alive: 9 * minute, token: 7, now: WallTime(0), others, holder, owner },
     );
     let epoch = state.sealed;
     assert!(state.renew(Pin { epoch, token: 7 }, 9 * minute));
@@ -614,7 +615,9 @@ fn a_later_scroll_is_a_leftover_only_if_it_has_inherited_its_slices() {
         let mut state = cluster();
         pass_for_upgraded(&mut state);
         let (keep_alive, now) = (Duration::from_secs(60), WallTime(0));
-        decide(&mut state, 1, Intent::OpenScroll { keep_alive, token, now, holder: Since(None) }).outcome.unwrap();
+        decide(&mut state, 1, Intent::OpenScroll { keep_alive, token, now, holder: Since(None), owner: Since(None) })
+            .outcome
+            .unwrap();
         assert_eq!(state.catalog.leftovers().len(), count);
     }
 }

@@ -507,6 +507,30 @@ fn a_copy_may_not_lead_to_an_object_or_a_multi_field_whichever_is_mapped_first()
 }
 
 #[test]
+fn a_copy_to_can_change_until_its_index_is_written_to() {
+    let (_server, client) = shop();
+    let text = json!({"type": "text"});
+    let copying = |target: &str| {
+        let title = json!({"type": "text", "copy_to": ["all", target]});
+        json!({"properties": {"title": title, "all": text, "low": text, "high": text}})
+    };
+    let counts =
+        || ["all", "low", "high"].map(|it| client.get(&format!("/pages/_count?q={it}:oak")).ok()["count"].clone());
+    client.put("/pages", json!({"mappings": {"properties": {"maker": {"type": "object"}}}})).ok();
+    for target in ["low", "high", "low", "high"] {
+        client.put("/pages/_mapping", copying(target)).ok();
+    }
+    refused(client.put("/pages/_mapping", copying("maker")), 400, "illegal_argument_exception", "is an object");
+    client.put("/pages/_doc/1", json!({"title": "oak"})).ok();
+    assert_eq!(counts(), [1, 0, 1]);
+
+    refused(client.put("/pages/_mapping", copying("low")), 400, "illegal_argument_exception", "has been written to");
+    client.put("/pages/_mapping", copying("high")).ok();
+    client.put("/pages/_doc/1", json!({"title": "pine"})).ok();
+    assert_eq!(counts(), [0; 3]);
+}
+
+#[test]
 fn a_copy_may_not_lead_into_a_nested_object() {
     let (_server, client) = shop();
     let parts = json!({"type": "nested", "properties": {"name": {"type": "text"}}});

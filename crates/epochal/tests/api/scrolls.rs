@@ -56,6 +56,34 @@ fn a_scroll_gives_the_hits_of_its_epoch_in_their_order_through_any_gateway() {
 }
 
 #[test]
+fn a_scroll_of_several_indexes_gives_the_hits_of_one_search_in_their_order() {
+    let (_server, client) = shop();
+    client.put("/shop-empty", json!({"mappings": {"properties": {"price": {"type": "long"}}}})).ok();
+    client.put("/shop-doubles", json!({"mappings": {"properties": {"price": {"type": "double"}}}})).ok();
+    let oak = json!({"match": {"title": "oak table"}});
+    let aggs = json!({"prices": {"sum": {"field": "price"}}});
+    for search in [
+        json!({"query": oak}),
+        json!({"query": oak, "sort": [{"price": "asc"}], "aggs": aggs}),
+        json!({"query": oak, "sort": [{"price": {"order": "desc", "missing": "_first"}}, "_score"]}),
+        json!({"aggs": aggs}),
+    ] {
+        for (index, count) in [("shop", 40), ("shop-doubles", 25), ("shop-old", 3)] {
+            load(&client, index, count);
+        }
+        let whole = client.post("/shop*/_search?size=100", search.clone()).ok();
+        let first = client.post("/shop*/_search?scroll=1m&size=7", search.clone()).ok();
+        client.post("/shop*/_delete_by_query", json!({"query": {"match": {"title": "table"}}})).ok();
+        assert_eq!(
+            (&first["hits"]["total"], &first["aggregations"]),
+            (&whole["hits"]["total"], &whole["aggregations"])
+        );
+        assert_eq!(ids(&next(&client, &first).ok()), ids(&whole)[7..14]);
+        assert_eq!(rest_of(std::slice::from_ref(&client), first), hits(&whole), "{search}");
+    }
+}
+
+#[test]
 fn a_page_can_be_asked_for_again_until_the_scroll_is_cleared() {
     let (_server, client) = shop();
     load(&client, "shop", 10);
@@ -83,7 +111,6 @@ fn a_scroll_goes_through_several_indexes_if_their_hits_need_no_order() {
     let all = rest_of(std::slice::from_ref(&client), first);
     let distinct = BTreeSet::from_iter(all.iter().map(|hit| format!("{}{}", hit["_index"], hit["_id"])));
     assert_eq!((all.len(), distinct.len()), (13, 13));
-    refused(client.get("/shop*/_search?scroll=1m&sort=price"), 400, "illegal_argument_exception", "[_doc]");
     let in_one_object = json!({"sort": [{"price": "asc", "_doc": "asc"}]});
     refused(client.post("/shop*/_search?scroll=1m", in_one_object), 400, "illegal_argument_exception", "[_doc]");
     assert!(hits(&client.get("/none*/_search?scroll=1m&sort=_doc").ok()).is_empty());

@@ -3,7 +3,7 @@
 use super::outcome_unknown;
 use crate::read::HOUSEKEEPING_TIMEOUT;
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Intent, Outcome, UNCLAIMED_PIN_LIFE};
 use epochal_model::{Application, Error, ErrorKind, IndexId, WallTime};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -18,6 +18,8 @@ pub(crate) const MAX_REFUSED_OPENINGS: usize = 32;
 pub struct PinPurpose {
     /// The one whose share it counts against.
     pub application: Application,
+    /// Stands for its API key, which has a share of its own in the default application. An admin has none.
+    pub owner: Option<u64>,
     /// Whether it is that of a write by a query.
     pub chooses_writes: bool,
 }
@@ -56,7 +58,7 @@ impl Gateway {
     /// are in that epoch, and outlives them.
     pub async fn open_pin_for(
         &self,
-        PinPurpose { application, chooses_writes }: PinPurpose,
+        PinPurpose { application, owner, chooses_writes }: PinPurpose,
         indexes: Option<(&str, Vec<IndexId>)>,
         now: WallTime,
         keep_alive: Duration,
@@ -65,13 +67,15 @@ impl Gateway {
         let (began, by) = (Instant::now(), deadline(timeout));
         let has_share = !application.may_be(Application::named(Application::DEFAULT_NAME));
         let holder = Since(has_share.then_some(application));
+        let is_at_11 = self.0.coordinator.roster().cluster_version >= ClusterVersion::V11;
+        let owner = Since(owner.filter(|_| is_at_11 && !has_share));
         let token = Pin::token(crate::slices::token(self.0.host.random()), chooses_writes);
         let intent = match indexes {
             Some((index, others)) => {
                 let others = Since(Some(others));
-                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others, holder }
+                Intent::OpenPointInTime { index: index.into(), keep_alive, token, now, others, holder, owner }
             }
-            None => Intent::OpenScroll { keep_alive, token, now, holder },
+            None => Intent::OpenScroll { keep_alive, token, now, holder, owner },
         };
         let pin = self.open_clients_pin(intent, keep_alive, by).await?;
         if keep_alive <= UNCLAIMED_PIN_LIFE {
