@@ -748,7 +748,15 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [The multi-fields of completions and points read their parent's JSON (open)](v11-t-multi-fields-read-their-parents-json.md)
 - [Patterns of `_source` spelt out the keys of a hidden object](v11-t-patterns-spelt-out-hidden-keys.md)
 - [A salvage read nothing of a copy whose manifest was damaged](v11-t-salvage-reads-nothing-beside-a-damaged-manifest.md)
-- [Two limits that real clients meet](v11-t-two-limits-that-clients-meet.md)
+- [Hibernate Search could not scroll a hierarchy of entities](v11-t-hibernate-could-not-scroll-a-hierarchy.md)
+- [Wagtail could not index a page that boosts its title](v11-t-wagtail-could-not-boost-a-title.md)
+- [Costly bulks that were sent side by side got a 429](v11-t-costly-bulks-side-by-side-got-a-429.md)
+- [K25: One key could take all points in time](v11-k25-one-key-took-all-points-in-time.md)
+- [K54: Each instalment of a costly bulk held up all writes (partly open)](v11-k54-instalments-held-up-all-writes.md)
+- [K65: A huge bulk's answer outlasted a short timeout (partly open)](v11-k65-a-huge-bulks-answer-outlasted-its-timeout.md)
+- [A bulk of vectors got a 413 once its field had cells](v11-t-a-bulk-of-vectors-got-a-413-once-it-had-cells.md)
+- [K37, K82 and K83: three that stay open](v11-k37-k82-k83-stay-open.md)
+- [K71: Mixed writes with new fields defeated each other](v11-k71-mixed-writes-with-new-fields-were-refused.md)
 - [Two stories had passed by their seed](v11-two-stories-that-passed-by-their-seed.md)
 - [V1: a script of vectors read the documents that a key's filter hides](v11-v1-vector-script-read-hidden-documents.md)
 - [V1: a key's filter of vectors read nothing of a large index](v11-v1-a-filter-of-vectors-read-nothing-of-a-large-index.md)

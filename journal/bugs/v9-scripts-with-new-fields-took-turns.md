@@ -33,4 +33,4 @@ Their keys are now looked up, which takes an epoch, and only the retries leave. 
 ## What is left
 
 A mix of scripts, patches and writes that fail is still refused in part: `mixed_writes_with_new_fields_are_refused.py`. In one run of each, 249 of its 630 writes got a 429 on a debug build. Before this fix 353 were refused or timed out, and 56 on `bb576157`.
-By reading, those who leave a team take turns of their own. To put them back in a lane was not tried.
+By reading, those who leave a team take turns of their own. To put them back in a lane was not tried. [It was fixed later.](v11-k71-mixed-writes-with-new-fields-were-refused.md)

@@ -84,4 +84,4 @@ These are the longest waits of a small write in `costliest_bulks_fail_other_writ
 ## What is left
 
 The dry run does not see old versions or scripts, and cannot be sure of a bulk that nearly fits. Those still get 320 million for each thread. Beside them writes waited for 1 to 3.8 s in the one whole run, which was of the earlier build.
-A third of that grant would keep the second, but would refuse items of ordinary bulks with n-grams. Sharing the allowance among the chunks is what to try next.
+A third of that grant would keep the second, but would refuse items of ordinary bulks with n-grams. Sharing the allowance among the chunks is what to try next. [Instalments later got a small grant.](../bugs/v11-k54-instalments-held-up-all-writes.md)

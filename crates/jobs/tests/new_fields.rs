@@ -390,6 +390,39 @@ fn hundreds_of_clients_at_once_each_bring_another_field() {
 }
 
 #[test]
+fn scripts_patches_and_failures_that_each_bring_another_field_get_nobody_refused() {
+    let shape = || Shape::new(["gcdt"; 3]);
+    for_seeds(2, shape, async |rig| {
+        for id in 0..2 {
+            rig.must(&format!("PUT /shop/_doc/{id}"), json!({"n": 0, "price": 1})).await;
+        }
+        let send = async |client: usize| {
+            for number in (client..420).step_by(100) {
+                let (field, update) = (format!("f{number}"), format!("_update/{}", number % 2));
+                let script = |rest| json!({"script": format!("ctx._source.{field} = 1; {rest}")});
+                let (path, body, failure) = match number % 7 {
+                    0..3 => (update, script("ctx._source.n++"), None),
+                    3 => (update, json!({"doc": {&field: 1}}), None),
+                    4 => ("_doc".into(), json!({&field: 1}), None),
+                    5 => (format!("_create/c{}", number / 21), json!({&field: 1}), Some(409)),
+                    _ => (update, script("if (ctx._source.n % 2 == 0) { ctx._source.price = 'free' }"), Some(400)),
+                };
+                let line = format!("POST /shop/{path}");
+                let (status, answer) = rig.send(number % 3, &line, Some(&field), &body.to_string()).await.unwrap();
+                assert!(status < 300 || Some(status) == failure, "{field}: {answer}");
+                let mapping = rig.get("/shop/_mapping").await;
+                assert_eq!(
+                    mapping["shop"]["mappings"]["properties"].get(&field).is_some(),
+                    status < 300,
+                    "{field}: {answer}"
+                );
+            }
+        };
+        join_all((0..100).map(send)).await;
+    });
+}
+
+#[test]
 fn nobody_is_refused_for_the_turn_of_a_request_that_has_given_up() {
     let shape = || Shape::new(["gcdt"; 3]);
     for_seeds(2, shape, async |rig| {

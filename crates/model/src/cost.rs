@@ -53,6 +53,10 @@ const MAX_ALLOWANCE_PER_THREAD: u64 = MAX_DOCUMENT_COST;
 const MAX_ALLOWANCE_OF_A_PART: u64 = 160_000_000;
 const MAX_DRAW_OF_A_PART: u64 = 120_000_000;
 
+/// What an instalment may have of both, unless its bytes earn more. What it has no room for follows it in a later epoch, so
+/// this need only be much beside the work of an epoch itself. Two may be under way, each on one thread at each partition.
+const MAX_COST_OF_AN_INSTALMENT: u64 = 96_000_000;
+
 /// A few large documents need not spread evenly over more partitions than this.
 const MAX_PARALLEL_PARTITIONS: u64 = 4;
 
@@ -109,6 +113,12 @@ impl Grant {
         Grant { outgrown, is_beside_writes: Since(true), ..self }
     }
 
+    /// The same, but for no more than this in all.
+    pub fn within(self, most: u64) -> Grant {
+        let allowance = self.allowance.min(most);
+        Grant { allowance, max_draw: self.max_draw.min(most - allowance), ..self }
+    }
+
     /// The same, for the portion with an [outlier](is_outlier).
     pub fn for_outlier(self) -> Grant {
         Grant { max_draw: MAX_DRAW, ..self }
@@ -155,6 +165,10 @@ impl Estimate {
         }
     }
 
+    fn is_multiplied(self) -> bool {
+        matches!(self, Estimate::PerByte(_)) && self.is_amplified()
+    }
+
     fn allowance(self, portion: Portion, max_draw: u64) -> u64 {
         let (usual, bytes) = (portion.usual_cost(), portion.bytes as u64);
         match self {
@@ -185,7 +199,6 @@ pub fn grants_by(
     memory: usize,
     threads: usize,
 ) -> impl Iterator<Item = Grant> {
-    let among = |partitions: usize| (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS);
     // No request is allowed more than the largest body would need. Partitions work side by side and the epoch waits for
     // the slowest, so one whose ids all fall in one partition does not get all of that there.
     let of_largest_body = ALLOWANCE_PER_BYTE * Quota::Body.of(memory) as u64;
@@ -194,7 +207,7 @@ pub fn grants_by(
     let bytes: usize = portions.iter().map(|portion| portion.bytes).sum();
     let in_good_time = MAX_ALLOWANCE_PER_THREAD.saturating_mul(threads.max(2) as u64);
     // Bytes earn more only so that ordinary documents fit. Those that their mapping multiplies would not fit anyway.
-    let is_multiplied = matches!(estimate, Estimate::PerByte(_)) && estimate.is_amplified();
+    let is_multiplied = estimate.is_multiplied();
     let of_bytes = if is_multiplied { 0 } else { ALLOWANCE_PER_BYTE * bytes as u64 };
     let max_total = of_bytes.clamp(of_small_body.min(in_good_time), of_largest_body);
     // A write that comes alone cannot be made smaller, so it must do for any document.
@@ -216,6 +229,21 @@ pub fn grants_by(
     let cut = move |share: u64| (u128::from(share) * u128::from(max_total) / u128::from(total)) as u64;
     let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
     allowances.map(move |allowance| Grant { allowance, max_draw, ..Grant::default() })
+}
+
+/// The most that an instalment's grant may come to at each partition. There is no such limit if it is of documents that
+/// cannot be divided: of one alone, or of heavy ones.
+pub fn most_for_an_instalment(estimate: Estimate, portions: &[Portion]) -> u64 {
+    if estimate == Estimate::HeavyDocument || matches!(portions, [Portion { items: 1, .. }]) {
+        return u64::MAX;
+    }
+    let bytes = if estimate.is_multiplied() { 0 } else { portions.iter().map(|portion| portion.bytes as u64).sum() };
+    MAX_COST_OF_AN_INSTALMENT.max(ALLOWANCE_PER_BYTE * bytes) / among(portions.len())
+}
+
+/// By how much work at so many partitions is sure to be spread.
+fn among(partitions: usize) -> u64 {
+    (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS)
 }
 
 /// Whether a source is an *outlier*: large, and most of its portion. The largest outlier of a request may draw as much as a

@@ -27,8 +27,8 @@ const SLOWNESS_OF_INSTALMENTS: usize = 4;
 /// Instalments have by default at least as long as a write of so many bytes, since a small bulk comes to them by its cost. That is 25 s,
 /// and so less than JavaScript's and Java's clients wait.
 const LEAST_BYTES_TO_ALLOW_FOR_INSTALMENTS: usize = 80 << 20;
-/// So much of the timeout is kept back for writing each.
-const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
+/// So much of the timeout is kept back for writing each. An error takes longest, and most are such if time runs out.
+const TIME_FOR_A_RESULT: Duration = Duration::from_micros(2);
 
 pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: Option<&str>) -> Result<Reply> {
     let (shared, is_forced) = take_common_params(&mut request)?;
@@ -131,8 +131,14 @@ async fn apply_bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32);
     let timeout = || {
         let time_left = request.deadline.left_beside(request.body.len());
-        time_left - time_to_reply.min(time_left / 10)
+        // Instalments go on for as long as they are let, whereas one epoch that is given up has an unknown outcome.
+        time_left.saturating_sub(if is_large { time_to_reply } else { time_to_reply.min(time_left / 10) })
     };
+    if is_large && timeout().is_zero() {
+        let reason = format!("not applied: the [timeout] leaves no time to answer for {} items", writes.len());
+        in_proportion_to(request.body.len(), || drop(writes));
+        return Err(ErrorKind::Overloaded.because(reason).into());
+    }
     let time_for_instalments = || {
         if !is_atomic {
             request.deadline.allow_for(LEAST_BYTES_TO_ALLOW_FOR_INSTALMENTS);

@@ -64,6 +64,38 @@ fn a_costly_bulk_is_applied_whole_and_in_its_order_and_each_retry_gets_that_resu
     assert_eq!((statuses(&first), version(&client)), ([200].into(), 201));
 }
 
+/// Every later write waits for the whole of an epoch, so its work is what a bulk holds others up by.
+#[test]
+fn an_instalment_is_far_less_work_than_a_request_may_be_and_one_of_listings_still_fits() {
+    let server = Server::start();
+    let client = server.client();
+    let runs = |answer: &Value| {
+        let epochs = Vec::from_iter(members(answer, "_epoch"));
+        Vec::from_iter(epochs.chunk_by(|a, b| a == b).map(<[_]>::len))
+    };
+    create_shop_of_pictures(&client, &["1"], 1_000_000);
+    let patches = runs(&client.post_lines(PATIENTLY, costly_patches()).ok());
+    assert!(patches.len() > 1 && patches[1..].iter().all(|later| 4 * later <= patches[0]), "{patches:?}");
+
+    client.put("/listings", json!({"mappings": {"properties": {"title": {"type": "text"}}}})).ok();
+    let listing = |id: usize| {
+        let title = String::from_iter((0..100).map(|word| format!("word{:04} ", (31 * id + word) % 5000)));
+        [json!({"index": {"_index": "listings", "_id": id.to_string()}}), json!({"title": title})]
+    };
+    let listings = runs(&client.post_lines(PATIENTLY, (0..12_000).flat_map(listing)).ok());
+    assert!(listings.len() > 1 && listings.iter().all(|items| items % 1000 == 0), "{listings:?}");
+}
+
+#[test]
+fn nothing_of_a_large_bulk_is_applied_if_its_answer_alone_would_outlast_the_timeout() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop", json!({})).ok();
+    let reply = client.send("POST", "/shop/_bulk?timeout=2s", "{\"index\":{}}\n{}\n".repeat(1_000_000));
+    assert!([429, 503].contains(&reply.status), "{}", reply.status);
+    assert_eq!(client.get("/shop/_count?timeout=60s").ok()["count"], 0);
+}
+
 #[test]
 fn no_retry_applies_the_items_that_an_earlier_copy_has_left_to_its_client() {
     for is_atomic in [true, false] {

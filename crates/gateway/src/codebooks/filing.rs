@@ -7,7 +7,7 @@ use crate::Shared;
 use crate::write::Stretch;
 use epochal_compat::Since;
 use epochal_coordinator::Target;
-use epochal_model::{Cell, Epoch, FieldId, Filing, Filings, Index, IndexId, Space, VectorExtras, Write};
+use epochal_model::{Cell, Epoch, Error, FieldId, Filing, Filings, Index, IndexId, Space, VectorExtras, Write};
 use epochal_platform::in_proportion_to;
 use epochal_vectors::{Point, put_floats};
 use std::collections::BTreeMap;
@@ -52,25 +52,25 @@ type Editions = BTreeMap<(IndexId, FieldId), Option<(Arc<Edition>, Epoch)>>;
 
 impl Shared {
     /// Gives some writes the filings of the vectors that they spell out. `targets` has the indexes that their names stand for.
-    /// Tells how many bytes that has added.
+    /// It stops once the request has no memory for more.
     pub(crate) async fn file_vectors(
         self: &Arc<Self>,
         writes: &mut [Write],
         targets: &BTreeMap<String, (Target, Option<String>)>,
+        charge: &(dyn Fn(usize) -> Result<(), Error> + Sync),
         deadline: Instant,
-    ) -> usize {
-        let Some(view) = self.watermarks.last_view() else { return 0 };
+    ) {
+        let Some(view) = self.watermarks.last_view() else { return };
         let with_vectors = |(name, (target, _)): (&'_ String, &(Target, _))| {
             let index = view.catalog.target(name).ok().map(|it| it.1).filter(|index| index.id == target.index)?;
             index.schema.fields.iter().any(|field| field.vector().is_some()).then(|| (name.clone(), index.clone()))
         };
         let indexes = BTreeMap::from_iter(targets.iter().filter_map(with_vectors));
         if indexes.is_empty() {
-            return 0;
+            return;
         }
         let until = Instant::now() + deadline.saturating_duration_since(Instant::now()) / 4;
-        Box::pin(self.file_in(writes, &indexes, view.epoch, until)).await;
-        writes.iter().filter_map(|write| Some(write.extras.as_ref()?.vectors.0.as_ref()?.bytes())).sum()
+        Box::pin(self.file_in(writes, &indexes, view.epoch, charge, until)).await;
     }
 
     async fn file_in(
@@ -78,6 +78,7 @@ impl Shared {
         writes: &mut [Write],
         indexes: &BTreeMap<String, Arc<Index>>,
         epoch: Epoch,
+        charge: &(dyn Fn(usize) -> Result<(), Error> + Sync),
         until: Instant,
     ) {
         let (mut editions, mut stretch) = (Editions::new(), Stretch::default());
@@ -109,7 +110,11 @@ impl Shared {
                 }
             }
             if !filings.each.is_empty() {
-                attach(write, VectorExtras::Filings(filings));
+                let filings = VectorExtras::Filings(filings);
+                if charge(filings.bytes()).is_err() {
+                    return;
+                }
+                attach(write, filings);
             }
         }
     }

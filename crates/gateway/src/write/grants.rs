@@ -13,6 +13,15 @@ const MAX_WEIGHT_FOR_SEVERAL_INDEXES: usize = 8 << 20;
 /// Likewise of the pairs of a new field and any other of its index, which the coordinator compares.
 const MAX_PAIRS_FOR_SEVERAL_INDEXES: u64 = 25_000_000;
 
+/// Whether a request is better applied in one epoch.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Unity {
+    /// It is granted as much as others can bear to wait for.
+    Whole,
+    /// Nothing is lost if some of its items have no room, since its sender goes on with those. So it is granted little.
+    Instalment,
+}
+
 /// The writes of a request that go to one partition.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
@@ -29,10 +38,21 @@ impl Load {
 
 impl Shared {
     /// One for each load.
-    pub(super) fn grants(&self, loads: &[Load], estimate: Estimate, partitions: Partitioning) -> Vec<Grant> {
+    pub(super) fn grants(
+        &self,
+        loads: &[Load],
+        estimate: Estimate,
+        partitions: Partitioning,
+        unity: Unity,
+    ) -> Vec<Grant> {
         let portions = Vec::from_iter(loads.iter().map(|&Load { items, bytes, .. }| Portion { items, bytes }));
         let (memory, threads) = (self.host.memory(), self.host.parallelism());
-        let mut grants = Vec::from_iter(cost::grants_by(estimate, &portions, partitions.count.into(), memory, threads));
+        let most = match unity {
+            Unity::Whole => u64::MAX,
+            Unity::Instalment => cost::most_for_an_instalment(estimate, &portions),
+        };
+        let grants = cost::grants_by(estimate, &portions, partitions.count.into(), memory, threads);
+        let mut grants = Vec::from_iter(grants.map(|grant| grant.within(most)));
         let largest = loads.iter().map(|load| load.largest);
         let outliers = largest.zip(0..).filter(|&(bytes, place)| cost::is_outlier(bytes, portions[place]));
         if let Some((_, place)) = outliers.max() {
@@ -165,7 +185,8 @@ impl<'a> Purse<'a> {
             *load = load.and(write.action.bytes());
         }
         let (places, loads): (Vec<_>, Vec<_>) = loads.into_iter().unzip();
-        let grants = self.gateway.grants(&loads, self.estimate, self.partitions);
+        // Every epoch that brings fields is followed by a pause, so even an instalment is to bring as many as it can.
+        let grants = self.gateway.grants(&loads, self.estimate, self.partitions, Unity::Whole);
         self.funds =
             places.into_iter().zip(grants.iter().map(|it| (it.allowance + it.max_draw, Bill::default()))).collect();
     }

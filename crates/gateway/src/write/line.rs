@@ -1,6 +1,6 @@
 //! Where requests wait that would hold others up, each behind its own kind.
 
-use epochal_model::{Account, PartitionId};
+use epochal_model::{Account, Error, ErrorKind, PartitionId};
 use epochal_platform::{Share, Shares};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -25,6 +25,11 @@ pub(super) enum Line {
     /// For those of one API key that a partition has put off. A replica gives its next turn to whoever happens to ask, so
     /// only the oldest do.
     Costly(Option<usize>, PartitionId),
+}
+
+/// For a request that has waited for too long behind [amplified](Line::Amplified) ones.
+pub(super) fn behind_costly_writes() -> Error {
+    ErrorKind::Overloaded.because("the replicas are still busy with earlier costly writes")
 }
 
 pub(super) struct Lines {
@@ -53,7 +58,16 @@ impl Lines {
         timeout_at(by, front.acquire_many_owned(taken as u32)).await.ok()?.ok()
     }
 
-    /// The same for a costly request, unless too many wait.
+    /// For a request that has not reached the front in time. Amplified ones keep their places among the large ones while they wait.
+    pub fn refusal(&self, line: Line) -> Error {
+        let is_full = |line| self.fronts.lock().get(&line).is_some_and(|front| front.available_permits() == 0);
+        if line == Line::Amplified || matches!(line, Line::Large(_)) && is_full(Line::Amplified) {
+            return behind_costly_writes();
+        }
+        ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes")
+    }
+
+    /// The same as [`Lines::enter`] for a costly request, unless too many wait.
     pub async fn reach_front(&self, of: &Account, partition: PartitionId, by: Instant) -> Option<impl Send> {
         let (line, place) = self.join(of.holder(), partition)?;
         Some((self.enter(line, 0, by).await?, place))
@@ -70,4 +84,14 @@ fn the_lines_are_bounded_and_a_key_leaves_places_for_the_next() {
     let fill = |holder| Vec::from_iter((0..1000).map_while(|number| lines.join(holder, PartitionId(number % 3))));
     assert_eq!([Some(1), Some(2), None].map(fill).map(|places| places.len()), [192, 48, 16]);
     assert_eq!(fill(None).len(), MAX_WAITING);
+}
+
+#[tokio::test]
+async fn a_large_request_is_told_that_it_waits_behind_costly_ones_only_while_they_fill_their_line() {
+    let (lines, by) = (Lines::default(), Instant::now());
+    let blames_them = || [Line::Large(1), Line::ToFit].map(|line| lines.refusal(line) == behind_costly_writes());
+    let _first = lines.enter(Line::Amplified, 0, by).await.unwrap();
+    assert_eq!(blames_them(), [false; 2]);
+    let _second = lines.enter(Line::Amplified, 0, by).await.unwrap();
+    assert_eq!(blames_them(), [true, false]);
 }

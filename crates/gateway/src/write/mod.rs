@@ -37,6 +37,7 @@ use crate::tuning::batches::FULL_BATCH_BYTES;
 use crate::write::batch::BatchTask;
 use crate::write::claim::Claim;
 use crate::write::gathering::Gathering;
+use crate::write::grants::Unity;
 use crate::write::line::{Line, Lines};
 use crate::write::margin::Margin;
 use crate::write::no_room::Try;
@@ -46,7 +47,7 @@ use crate::write::retry_window::Keyed;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_compat::Since;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{DocumentHash, Roster};
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
@@ -95,6 +96,7 @@ pub(crate) struct Request {
     /// Its API key, if that covers only some indexes.
     pub limits: Option<Arc<ApiKey>>,
     pub which_try: Try,
+    pub unity: Unity,
     pub deadline: Instant,
     timeout: Duration,
     /// How often another write has changed a document by which it [brings a field](growth).
@@ -107,6 +109,18 @@ pub(crate) struct Request {
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
     pub account: Account,
+}
+
+/// What sets an instalment apart from a request that stands alone.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    unity: Unity,
+    /// It is notified once the writes are on their way, unless they bring a field.
+    aimed: Option<&'a Notify>,
+}
+
+impl Part<'_> {
+    const ALL: Part<'static> = Part { unity: Unity::Whole, aimed: None };
 }
 
 /// A request's part of the queue's `unanswered_bytes`, given back when this is dropped.
@@ -181,10 +195,12 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
-        self.write_noting(account, writes, key, timeout, &mut false).await
+        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        self.try_until_decided(account, writes, keyed, timeout, &mut false, Part::ALL).await
     }
 
-    /// The same, and notes whether a try was decided. One may have been, though the second is refused.
+    /// The same for a job, which goes on with the items that have no room. It notes whether a try was decided. One may have been,
+    /// though the second is refused.
     pub async fn write_noting(
         &self,
         account: &Account,
@@ -194,10 +210,12 @@ impl Gateway {
         was_decided: &mut bool,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        self.try_until_decided(account, writes, keyed, timeout, was_decided, None).await
+        let is_at_11 = self.0.coordinator.roster().cluster_version >= ClusterVersion::V11;
+        let part = Part { unity: if is_at_11 { Unity::Instalment } else { Unity::Whole }, aimed: None };
+        self.try_until_decided(account, writes, keyed, timeout, was_decided, part).await
     }
 
-    /// The same under a key whose window has begun. `aimed` is notified once the writes are on their way, unless they bring a field.
+    /// The same under a key whose window has begun.
     async fn try_until_decided(
         &self,
         account: &Account,
@@ -205,7 +223,7 @@ impl Gateway {
         mut keyed: Option<Keyed>,
         timeout: Duration,
         was_decided: &mut bool,
-        aimed: Option<&Notify>,
+        part: Part<'_>,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (began, key) = (Instant::now(), keyed.as_ref().map(|it| it.key));
         let first = writes.first().cloned();
@@ -213,7 +231,7 @@ impl Gateway {
         let updates = self.limits().map(|_| sight::Updates::among(&writes));
         let mut outcomes = match keyed.as_mut().and_then(|it| it.applied.take()) {
             Some(retry) => Box::pin(self.0.conclude(Stop::Applied(*retry), writes, deadline(timeout))).await?,
-            None => self.attempt(account, writes, keyed.clone(), Try::First, timeout, aimed).await?,
+            None => self.attempt(account, writes, keyed.clone(), Try::First, timeout, part).await?,
         };
         *was_decided = true;
         for number in 1..=IdempotencyKey::TRIES_TO_FORESEE {
@@ -222,7 +240,8 @@ impl Gateway {
             keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
             let left = timeout.saturating_sub(began.elapsed());
             let which = Try::FirstAgain { may_repeat: number < IdempotencyKey::TRIES_TO_FORESEE };
-            outcomes = Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), which, left, None)).await?;
+            outcomes =
+                Box::pin(self.attempt(account, vec![again.clone()], keyed.clone(), which, left, Part::ALL)).await?;
         }
         // The key keeps this result, so it must not be one that asks for a retry with the same key.
         if let ([WriteOutcome { result: Err(error), .. }], Some(_)) = (&mut outcomes[..], key)
@@ -250,7 +269,7 @@ impl Gateway {
             let Some(again) = again else { continue };
             let keyed = keyed.clone().zip(next_key).map(|(it, key)| Keyed { key, ..it });
             let mut later =
-                self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed()), None).await?;
+                self.attempt(account, again, keyed, which, timeout.saturating_sub(began.elapsed()), Part::ALL).await?;
             later.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
             (outcomes, had_to_fit) = (later, true);
         }
@@ -270,7 +289,7 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
-        Ok(no_room::classify(self.attempt(account, vec![write], keyed, Try::Second, timeout, None).await?, true))
+        Ok(no_room::classify(self.attempt(account, vec![write], keyed, Try::Second, timeout, Part::ALL).await?, true))
     }
 
     /// Reissues documents. Some may be put off, but not the first that is too costly to share a request.
@@ -289,7 +308,7 @@ impl Gateway {
         keyed: Option<Keyed>,
         which_try: Try,
         timeout: Duration,
-        aimed: Option<&Notify>,
+        Part { unity, aimed }: Part<'_>,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let Shared { queue, .. } = &*self.0;
         let deadline = deadline(timeout);
@@ -322,8 +341,9 @@ impl Gateway {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
-        let filings = self.0.file_vectors(&mut writes, &targets.by_name, deadline).await;
-        account.charge((1 + self.copies()) * (filings + by_name::added_bytes(&writes, &targets)))?;
+        let charge = |bytes| account.charge((1 + self.copies()) * bytes);
+        charge(by_name::added_bytes(&writes, &targets))?;
+        self.0.file_vectors(&mut writes, &targets.by_name, &charge, deadline).await;
         let mut turn = None;
         if targets.estimate.is_amplified() && which_try.is_first() {
             // Those that wait here are no sign of an overload.
@@ -345,6 +365,7 @@ impl Gateway {
             keyed,
             limits: self.limits().cloned(),
             which_try,
+            unity,
             deadline,
             timeout,
             conflicts: 0,
@@ -356,7 +377,7 @@ impl Gateway {
             account,
         };
         let goes_alone = window.is_some() || turn.is_some() || mirrors;
-        if let Some(lane) = request.lane().filter(|_| !goes_alone) {
+        if let Some(lane) = request.lane(&queue.lanes).filter(|_| !goes_alone) {
             teams::join(&self.0, lane, request);
         } else if goes_alone || request.targets.growth.is_some() {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
@@ -470,7 +491,7 @@ impl Queue {
     /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
     async fn enter(&self, line: Line, bytes: usize, time: Duration) -> Result<OwnedSemaphorePermit, Error> {
         let front = self.lines.enter(line, bytes, deadline(time / 2)).await;
-        front.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
+        front.ok_or_else(|| self.lines.refusal(line))
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! The key of a try that calls for another is kept from followers. [`Attempt::fruitless`] must find no other try to be such a one.
 
+use crate::write::Part;
 use crate::write::retry_window::Keyed;
 use crate::write::targets::Targets;
 use crate::{Gateway, deadline, no_majority};
@@ -104,7 +105,7 @@ impl Gateway {
         }
         refusals[0].action = Action::Refuse(error.clone());
         let left = by.saturating_duration_since(tokio::time::Instant::now());
-        let mut kept = self.attempt(account, refusals, keyed, Try::Forgone, left, None).await?;
+        let mut kept = self.attempt(account, refusals, keyed, Try::Forgone, left, Part::ALL).await?;
         kept.iter_mut().zip(outcomes).skip(1).for_each(|(refusal, earlier)| refusal.aliased = earlier.aliased);
         Ok(kept)
     }

@@ -1,9 +1,11 @@
 //! Lets many small requests that each [bring a field](super::growth) share one turn at the coordinator.
 //!
 //! Those that rely on the same document get in only one after another, and each change of a mapping is followed by a pause. So
-//! while some are under way, later ones wait in a *lane*, and then go as a *team*: one batch, which is rehearsed as if it were one
+//! while one is under way, later ones wait in a *lane*, and then go as a *team*: one batch, which is rehearsed as if it were one
 //! bulk. Each member's targets then rest on the earlier members, so the coordinator takes a team only whole. Whoever leaves one
 //! is resolved again, and so are those who stay.
+//!
+//! While a document has a lane, that also takes its other writes that may bring a field: patches, and scripts that would fail just now.
 
 use crate::Shared;
 use crate::write::Request;
@@ -13,8 +15,8 @@ use crate::write::no_room::Try;
 use crate::write::rehearsal::Terms;
 use crate::write::retries::Stop;
 use crate::write::targets::Targets;
-use epochal_coordinator::DocumentHash;
-use epochal_model::{IndexId, KeyLife};
+use epochal_coordinator::{DocumentHash, Growth};
+use epochal_model::{Action, IndexId, KeyLife};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,13 +25,12 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 const MAX_BYTES_OF_A_MEMBER: usize = BYTES_TO_RESTAGE / 4;
-/// So many batches may be bringing fields to one index before any request waits, unless they would conflict with each other.
-const BATCHES_FOR_AN_INDEX: usize = 4;
 /// A batch that is held up keeps its lane waiting for no longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// Those that have a batch under way, each with the requests that wait for it.
 #[derive(Default)]
-pub(super) struct Lanes(Mutex<BTreeMap<LaneId, Lane>>);
+pub(super) struct Lanes(Mutex<BTreeMap<LaneId, Vec<Request>>>);
 
 /// With the digest of a limited API key, since a proposal names only one.
 type LaneId = (Shares, Option<[u8; 32]>);
@@ -42,20 +43,31 @@ pub(super) enum Shares {
     Index(IndexId),
 }
 
-#[derive(Default)]
-struct Lane {
-    under_way: usize,
-    waiting: Vec<Request>,
-}
-
 impl Request {
     /// `None` unless it may join a team.
-    pub(super) fn lane(&self) -> Option<LaneId> {
-        let growth = self.targets.growth.as_ref()?;
+    pub(super) fn lane(&self, lanes: &Lanes) -> Option<LaneId> {
+        let growth = self.targets.growth.as_ref();
+        let may_bring_field = growth.map_or(!self.targets.may_grow.is_empty(), |growth| growth.changes.len() == 1);
         let is_step = self.keyed.as_ref().is_some_and(|it| matches!(it.key.life.0, KeyLife::OfStep { .. }));
-        let ([(target, _)], Try::First, false) = (&growth.changes[..], self.which_try, is_step) else { return None };
-        let shares = growth.read_set.first_upset_by_any_write().map_or(Shares::Index(target.index), Shares::Document);
-        (self.size.bytes <= MAX_BYTES_OF_A_MEMBER).then(|| (shares, self.limits.as_ref().map(|key| key.digest)))
+        let is_first = matches!(self.which_try, Try::First | Try::FirstAgain { .. });
+        if !may_bring_field || is_step || !is_first || self.size.bytes > MAX_BYTES_OF_A_MEMBER {
+            return None;
+        }
+        let key = self.limits.as_ref().map(|key| key.digest);
+        // In any other way it would defeat the teams of its document's lane, and they it.
+        let of_document = self.sole_document().map(|document| (Shares::Document(document), key));
+        of_document.filter(|id| lanes.0.lock().contains_key(id)).or_else(|| {
+            let Growth { changes, read_set, .. } = &**growth?;
+            // Creates conflict only until the first is stored, and each document's would otherwise take a turn of its own.
+            let only_creates = self.writes.iter().all(|write| matches!(write.action, Action::Create(_)));
+            let document = read_set.first_upset_by_any_write().filter(|_| !only_creates);
+            Some((document.map_or(Shares::Index(changes[0].0.index), Shares::Document), key))
+        })
+    }
+
+    fn sole_document(&self) -> Option<DocumentHash> {
+        let [write] = &self.writes[..] else { return None };
+        Some(DocumentHash::of(self.targets.by_name.get(&write.index)?.0.index, write.id.as_ref()?))
     }
 }
 
@@ -83,12 +95,11 @@ impl Lanes {
     /// Gives the request back if it need not wait.
     fn enter(&self, id: LaneId, request: Request) -> Option<Request> {
         let mut lanes = self.0.lock();
-        let lane = lanes.entry(id).or_default();
-        if lane.under_way < if let Shares::Index(_) = id.0 { BATCHES_FOR_AN_INDEX } else { 1 } {
-            lane.under_way += 1;
+        let Some(waiting) = lanes.get_mut(&id) else {
+            lanes.insert(id, Vec::new());
             return Some(request);
-        }
-        lane.waiting.push(request);
+        };
+        waiting.push(request);
         None
     }
 
@@ -96,14 +107,13 @@ impl Lanes {
     /// the second waits on.
     fn next_team(&self, id: LaneId) -> Option<Vec<Request>> {
         let mut lanes = self.0.lock();
-        let lane = lanes.get_mut(&id)?;
+        let waiting = lanes.get_mut(&id)?;
         let (mut bytes, mut keys) = (0, BTreeSet::new());
-        let members = Vec::from_iter(lane.waiting.extract_if(.., |request| {
+        let members = Vec::from_iter(waiting.extract_if(.., |request| {
             bytes += request.size.bytes;
             bytes <= BYTES_TO_RESTAGE && request.keyed.as_ref().is_none_or(|keyed| keys.insert(keyed.key.key))
         }));
-        lane.under_way -= usize::from(members.is_empty());
-        if lane.under_way == 0 {
+        if members.is_empty() {
             lanes.remove(&id);
         }
         (!members.is_empty()).then_some(members)
@@ -128,7 +138,10 @@ impl Shared {
         let Some(deadline) = members.iter().map(|member| member.deadline).max() else { return Vec::new() };
         let writes = Vec::from_iter(members.iter().flat_map(|member| &member.writes).cloned());
         let first = &members[0];
-        let terms = Terms { is_team: true, ..first.terms_to_resolve_again() };
+        // One that is tried again is refused if it cannot be foreseen. Any other that this meets only goes alone.
+        let which_try =
+            members.iter().map(|member| member.which_try).find(|&it| it != Try::First).unwrap_or(Try::First);
+        let terms = Terms { is_team: true, which_try, ..first.terms_to_resolve_again() };
         let Ok(mut all) =
             self.resolve_conceding(&writes, None, first.limits.as_ref(), &first.account, terms, deadline).await
         else {

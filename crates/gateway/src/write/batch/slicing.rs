@@ -124,7 +124,7 @@ impl Request {
             return items.values().map(|items| if items[0].position == 0 { grant } else { Grant::default() }).collect();
         }
         let load = |items: &Vec<Item>| items.iter().map(|item| item.action.bytes()).fold(Load::default(), Load::and);
-        gateway.grants(&Vec::from_iter(items.values().map(load)), self.targets.estimate, partitions)
+        gateway.grants(&Vec::from_iter(items.values().map(load)), self.targets.estimate, partitions, self.unity)
     }
 
     fn item(&self, write: &Write, position: u32) -> Item {

@@ -22,9 +22,10 @@ mod keys;
 mod sending;
 
 use crate::watermark::View;
-use crate::write::memory_to_carry;
+use crate::write::line::behind_costly_writes;
 use crate::write::retry_window::Keyed;
 use crate::write::targets::check_limits;
+use crate::write::{Part, memory_to_carry};
 use crate::{Gateway, deadline, no_majority};
 use aims::Aims;
 use cut::{Instalment, cut, cut_at_version_10};
@@ -117,12 +118,22 @@ impl Gateway {
         account: &Account,
         bulk: &Bulk,
         key: Option<IdempotencyKey>,
-        timeout: Duration,
+        mut timeout: Duration,
         time_for_instalments: TimeLeft<'_>,
     ) -> Result<BulkOutcome, Error> {
-        let (began, before) = (Instant::now(), key.and_then(|_| self.0.watermarks.last_view()));
-        let writes = in_proportion_to(size_of_val(&bulk.writes[..]), || bulk.writes.clone());
-        let outcomes = self.write_for(account, writes, key, timeout).await?;
+        let (before, least_time) = (key.and_then(|_| self.0.watermarks.last_view()), timeout / 2);
+        let may_go_on = || !bulk.is_atomic && self.0.coordinator.roster().cluster_version >= ClusterVersion::V11;
+        let (began, outcomes) = loop {
+            let began = Instant::now();
+            let writes = in_proportion_to(size_of_val(&bulk.writes[..]), || bulk.writes.clone());
+            match self.write_for(account, writes, key, timeout).await {
+                // They have longer than the usual default, and so must it, or a client that sends several at once loses some.
+                Err(error) if error == behind_costly_writes() && may_go_on() => {
+                    timeout = Some(time_for_instalments()).filter(|&left| left > least_time).ok_or(error)?
+                }
+                outcomes => break (began, outcomes?),
+            }
+        };
         // With a key, an atomic one must still keep another copy from going on.
         if !outcomes.iter().any(super::had_no_room) || bulk.is_atomic && key.is_none() {
             return Ok(whole(outcomes));
@@ -214,7 +225,10 @@ impl<'a> Run<'a> {
         let Run { gateway, account, bulk: Bulk { writes, .. }, .. } = self;
         if self.form == Form::Whole {
             let writes = in_proportion_to(size_of_val(&writes[..]), || writes.clone());
-            return gateway.try_until_decided(account, writes, first, self.left(), &mut false, None).await.map(whole);
+            return gateway
+                .try_until_decided(account, writes, first, self.left(), &mut false, Part::ALL)
+                .await
+                .map(whole);
         }
         let mut others = in_proportion_to(size_of_val(&writes[..]), || match self.form {
             Form::OfVersion10 => cut_at_version_10(writes),

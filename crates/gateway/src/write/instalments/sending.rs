@@ -3,6 +3,8 @@
 use super::cut::{BYTES, Instalment};
 use super::{Form, Run};
 use crate::Gateway;
+use crate::write::Part;
+use crate::write::grants::Unity;
 use crate::write::no_room::NEEDS_A_LULL;
 use crate::write::retry_window::{Keyed, too_late};
 use epochal_model::{Action, Error, ErrorKind, Expect, Quota, Write, WriteOutcome};
@@ -15,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 /// More would pass for an overload of the gateway.
 const MAX_UNDER_WAY: usize = 32;
-/// Once one has left a rest. Each may take all that an epoch allows, and others' writes wait behind them.
+/// Once one has left a rest. Each may take all that it is granted, and others' writes wait behind them.
 const MAX_COSTLY_UNDER_WAY: usize = 2;
 /// So many more may be under way for each that has been applied. A slow cluster is then not sent more than it has time for.
 const OPENING: usize = 4;
@@ -250,7 +252,8 @@ impl Run<'_> {
         aimed: Option<&Notify>,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (keyed, was_decided) = (turn.keyed.clone(), &mut false);
-        Box::pin(gateway.try_until_decided(self.account, writes, keyed, self.left(), was_decided, aimed)).await
+        let part = Part { unity: if self.form == Form::Present { Unity::Instalment } else { Unity::Whole }, aimed };
+        Box::pin(gateway.try_until_decided(self.account, writes, keyed, self.left(), was_decided, part)).await
     }
 }
 
