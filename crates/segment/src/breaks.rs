@@ -13,7 +13,8 @@ use std::{io, time::Duration};
 const MIN_WORK: Duration = Duration::from_millis(1);
 /// A job that was held up, by the disk or by other threads, has had its rest.
 const MAX_REST: Duration = Duration::from_millis(20);
-const MAX_UNSYNCED_FILES: usize = 32;
+/// A log's sync may have to queue behind so many others.
+const MAX_UNSYNCED_FILES: usize = 16;
 
 /// Where a job rests, and learns that it must stop.
 pub struct Breaks<'a> {

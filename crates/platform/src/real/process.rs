@@ -120,8 +120,11 @@ impl Process for RealProcess {
         }
     }
 
-    /// The pools' threads also apply epochs, and must not wait for the disk.
+    /// The pools' threads also apply epochs, and must not wait for the disk. Callers take turns, or all of a node's flushes
+    /// together would fill the disk's queue, and the logs would wait behind them.
     fn wait_in_parallel(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = (count > 0).then(|| TURN.lock());
         thread::scope(|scope| {
             for number in 0..count {
                 let is_last = number + 1 == count;
