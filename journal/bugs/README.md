@@ -688,6 +688,9 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [K48: A zone that was away for 90 s copied all of its data](v11-k48-a-short-absence-cost-a-whole-copy.md)
 - [K49: A copy took its lender's cores and link](v11-k49-a-copy-took-its-lenders-cores.md)
 - [K50: A search was refused that the third replica had time for](v11-k50-the-third-replica-was-not-asked.md)
+- [K56: A flush synced each index in turn](v11-k56-a-flush-synced-each-index-in-turn.md)
+- [K41, K42, K63, K73 and K75: Failures that did not come back](v11-k73-failures-that-did-not-come-back.md)
+- [K74: A start repeated twenty seconds of work](v11-k74-a-start-repeated-much-work.md)
 - [K79: A large bulk's retry differed by its `epoch`](v11-k79-a-retry-differed-by-its-epoch.md)
 - [K86: a `knn` is refused in a nested aggregation (open)](v11-k86-a-knn-in-a-nested-aggregation.md)
 - [L1: An overload that began in a stall was never refused](v11-l1-an-overload-after-a-stall-was-never-refused.md)

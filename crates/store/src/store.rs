@@ -26,6 +26,8 @@ use tokio::sync::watch;
 
 /// With no changes, the checkpoint is still moved after so many memtable ages, so that the owner can trim its log.
 const IDLE_AGES: u32 = 4;
+/// It is also moved once the owner has worked for one part in so many of an age, since a start has to do all of that again.
+const WORK_IN_AN_AGE: u32 = 4;
 const MIN_WORD_LIST_BYTES: usize = 4 << 20;
 
 /// How a [`Store`] behaves.
@@ -81,6 +83,8 @@ pub(crate) struct Shared {
     /// Only ever held for a moment.
     pub state: RwLock<State>,
     pub maintenance: Maintenance,
+    /// What has been [noted](Store::note_work) since the last generation was frozen.
+    work: Mutex<Duration>,
     pub damage: OnceLock<Damage>,
     /// Signals that maintenance may have something new to do, or has done something.
     pub changed: watch::Sender<()>,
@@ -237,6 +241,7 @@ impl Store {
             }),
             state: RwLock::new(state),
             maintenance: Maintenance::new(next_segment),
+            work: Mutex::default(),
             damage: OnceLock::new(),
             changed: watch::Sender::default(),
         }))
@@ -283,6 +288,11 @@ impl Store {
         self.publish(&mut writer, head, added);
         writer.is_torn = false;
         Ok(())
+    }
+
+    /// Is told how long its owner took to make an epoch's changes, which their size does not show.
+    pub fn note_work(&self, time: Duration) {
+        *self.0.work.lock() += time;
     }
 
     /// Whether a panic has left an epoch partly applied. The store is then good only for closing.
@@ -495,7 +505,8 @@ impl Store {
         active.dropped.extend(head.dropped.iter().filter(has_vectors).map(|index| index.vectors()));
         let idle = active.bytes == 0 && active.dropped.is_empty();
         let due = writer.active_since + memtable_age.saturating_mul(if idle { IDLE_AGES } else { 1 });
-        let freeze = active.bytes >= memtable_bytes || head.time >= due;
+        let is_dear = *self.0.work.lock() >= memtable_age / WORK_IN_AN_AGE;
+        let freeze = active.bytes >= memtable_bytes || head.time >= due || is_dear;
 
         let mut state = self.0.state.write();
         let flushable = state.flushable().count();
@@ -517,6 +528,7 @@ impl Store {
                 ..generation
             });
             writer.active_since = head.time;
+            *self.0.work.lock() = Duration::ZERO;
         }
         state.pins.extend(head.pinned.then_some(head.epoch));
         head.unpinned.iter().for_each(|epoch| _ = state.pins.remove(epoch));

@@ -269,6 +269,9 @@ impl Keeper<'_> {
             let began = host.now();
             self.replica.is_lagging.store(self.replica.is_far_behind(sealed), Relaxed);
             self.apply_guarded(record).await?;
+            if matches!(self.set, ReplicaSet::Partition(_)) {
+                store.note_work(host.now() - began);
+            }
             let (room, took) = ((began - fetched).as_micros(), (host.now() - began).as_micros());
             tracing::trace!(target: "epochs", set = %self.set, epoch = self.next_epoch().0, bytes, room, took, "applied");
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());

@@ -278,3 +278,21 @@ fn a_segment_that_is_too_large_for_its_table_is_cut_into_pieces_and_every_epoch_
         check(&Store::open(&host, host.dir(), OPTIONS).await.unwrap(), Epoch(ROUNDS + 1));
     });
 }
+
+#[test]
+fn small_changes_that_were_much_work_are_soon_in_a_checkpoint() {
+    let checkpoint_after = |millis_of_work| {
+        World::run(1, async move |world| {
+            let host = world.machine("a").boot();
+            let store = Store::open(&host, host.dir(), Options { memtable_bytes: 1 << 30, ..OPTIONS }).await.unwrap();
+            let _task = maintain(&host, &store);
+            for seq in 0..14 {
+                apply(&store, 1, false, rows(seq..seq + 1, 20));
+                store.note_work(Duration::from_millis(millis_of_work));
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            store.checkpoint().0
+        })
+    };
+    assert_eq!([100, 1000].map(checkpoint_after), [0, 11]);
+}
