@@ -663,6 +663,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [F21: A paused gateway took back a forced fence](v11-f21-a-paused-gateway-took-back-a-forced-fence.md)
 - [F22: A fence that was lifted came back](v11-f22-a-lifted-fence-came-back.md)
 - [F23: A follower showed what lay beyond its sync point](v11-f23-a-follower-showed-what-lay-beyond-its-sync-point.md)
+- [F24: An upgraded follower found other hits than its source](v11-f24-an-upgraded-follower-found-other-hits.md)
 - [I1: A quote cut an escaped JSON array](v11-i1-a-quote-cut-an-escaped-array.md)
 - [I2: A stock of `5.000` was stored as 5000](v11-i2-a-stock-was-multiplied-by-a-thousand.md)
 - [I3: A dialect ignored `--spaces trim`](v11-i3-a-dialect-kept-padding.md)

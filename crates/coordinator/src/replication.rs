@@ -48,6 +48,8 @@ pub struct Following {
     pub promotion: Option<Promotion>,
     /// Whether a planned promotion may go without the deletes that a snapshot of cluster version 10 lacks.
     pub forgets_deletes: Since<11, bool>,
+    /// Its sync points up to this epoch are of a source at cluster version 10, and so are searched by the rules of that.
+    pub old_rules_through: Since<11, Epoch>,
 }
 
 /// One of a follower's epochs, at which it holds exactly what its source did at one of its own.
@@ -163,6 +165,8 @@ pub struct Adoption {
     pub source_time: Since<11, Option<LogTime>>,
     /// The source's [`Replication::least_seq`].
     pub least_seq: Since<11, Seq>,
+    /// Whether the source was at cluster version 10.
+    pub has_old_rules: Since<11, bool>,
 }
 
 /// Some of a cluster's idempotency keys, for its follower.

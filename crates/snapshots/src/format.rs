@@ -25,6 +25,7 @@
 //! is being deleted can never be written anew by a later snapshot.
 
 use epochal_api::{backup_definition, backup_page, backup_scripts, backup_templates};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::render::emit;
 use epochal_gateway::{Pin, Reader};
@@ -272,6 +273,9 @@ pub struct ForFollowers {
     /// See [`Replication::least_seq`](epochal_gateway::Replication::least_seq).
     #[serde(default)]
     pub least_seq: Seq,
+    /// The cluster version of its last epoch, from 11 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<ClusterVersion>,
 }
 
 impl ForFollowers {

@@ -117,6 +117,7 @@ impl Survey {
         let standing = (reader.cluster_version() >= ClusterVersion::V10).then(|| Standing {
             blueprint: reader.blueprint(revisions.unwrap_or_default()),
             replication: reader.replication().clone(),
+            version: reader.cluster_version(),
         });
         Ok(Survey {
             standing,

@@ -34,8 +34,6 @@ def body():
     assert until(lambda: "objects" in str(follower.replication()["reason"]), 40), follower.replication()
     assert follower.ids("shop", "?min_epoch=0") == ["0"] and health("none") == "red"
     wrong = [f"the index that answers is {health('shop')}"] * (health("shop") != "green")
-    status, answer = follower.ask("POST", "/none/_search?scroll=1m&min_epoch=0")
-    say(f"the first page of a scroll of no index: {status} {answer}")
     follower.kill(*follower.nodes())
     said = follower.cli("salvage", f"{follower.dir}/salvaged", *map(follower.data, follower.nodes())).stdout
     return "; ".join(wrong + [f"salvage says only {said!r}"] * ("follower" not in said))

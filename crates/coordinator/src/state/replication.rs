@@ -126,6 +126,7 @@ impl State {
                     last_index,
                     promotion,
                     forgets_deletes: Since(false),
+                    old_rules_through: Since::default(),
                 });
             }
             ReplicationEffect::Adopt(adoption) => self.adopt(*adoption, draft)?,
@@ -188,7 +189,7 @@ impl State {
 
     /// The source has accepted all of it, so nothing is held to a limit or a block.
     fn adopt(&mut self, adoption: Adoption, draft: &mut Draft) -> Result<(), Error> {
-        let (Adoption { deleted, indexes, global, seqs, keys, source_time, least_seq }, epoch) =
+        let (Adoption { deleted, indexes, global, seqs, keys, source_time, least_seq, has_old_rules }, epoch) =
             (adoption, self.sealed);
         self.edit_following()?;
         for &id in &deleted {
@@ -233,6 +234,9 @@ impl State {
         self.keys.inherit(&keys, source_time.0, now);
         if least_seq > self.catalog.replication.0.least_seq {
             self.edit_replication().least_seq = least_seq;
+        }
+        if has_old_rules.0 {
+            self.edit_following()?.old_rules_through = Since(epoch);
         }
         self.edit_following()?.last_index = self.last_index;
         Ok(())

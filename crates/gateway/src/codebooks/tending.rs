@@ -117,8 +117,7 @@ impl Survey {
     async fn take(reader: &Reader, of: Tended) -> Result<Survey, Error> {
         let (index, host) = (of.index_in(reader)?, &reader.gateway.host);
         let edition = reader.edition(&index, of.field).await?;
-        let (codebook, has_lanes) =
-            (&edition.codebook, of.is_nested && reader.cluster_version() >= ClusterVersion::V11);
+        let (codebook, has_lanes) = (&edition.codebook, of.is_nested && reader.own_version() >= ClusterVersion::V11);
         let cells = Vec::from_iter(codebook.cells().chain(of.is_nested.then_some(Cell::FIRST_OF_OBJECTS)));
         let lengths = reader.cell_lengths(&index, of.field, &cells).await?;
         let lengths = BTreeMap::from_iter(cells.into_iter().zip(lengths));

@@ -107,6 +107,10 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.cluster_version()
     }
 
+    fn version_of_filings(&self) -> ClusterVersion {
+        self.reader.own_version()
+    }
+
     fn hides_documents(&self) -> bool {
         self.reader.has_key_with_filter()
     }

@@ -432,7 +432,16 @@ impl Reader {
     }
 
     /// The version of its epoch, by whose rules it searches. So an upgrade changes no answer at an earlier epoch.
+    /// On a follower it is that of the source.
     pub fn cluster_version(&self) -> ClusterVersion {
+        match &self.catalog.replication.0.following {
+            Some(it) if self.epoch <= it.old_rules_through.0 => self.own_version().min(ClusterVersion::V10),
+            _ => self.own_version(),
+        }
+    }
+
+    /// The version by which this cluster has filed the vectors of its epoch.
+    pub(crate) fn own_version(&self) -> ClusterVersion {
         self.catalog.cluster_version_at(self.epoch)
     }
 

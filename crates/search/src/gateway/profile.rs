@@ -109,6 +109,10 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.cluster_version()
     }
 
+    fn version_of_filings(&self) -> epochal_compat::ClusterVersion {
+        self.groups.version_of_filings()
+    }
+
     fn hides_documents(&self) -> bool {
         self.groups.hides_documents()
     }

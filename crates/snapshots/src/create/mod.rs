@@ -15,7 +15,7 @@ use epochal_api::shared::count_documents;
 use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result, own_fault};
 use epochal_dsl::json;
-use epochal_gateway::{JobId, Pin, PinUse, ReadOptions, Reader, Work};
+use epochal_gateway::{JobId, JobInfo, Pin, PinUse, ReadOptions, Reader, Work};
 use epochal_jobs::{Job, Stage, Step};
 use epochal_model::{Epoch, ErrorKind, IndexId, PartitionId, Seq};
 use serde::{Deserialize, Serialize};
@@ -23,12 +23,13 @@ use serde_json::{Value as Json, json};
 use spans::{documents_in, save_some};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// The job's record keeps its pin open. This is for how long one is left if a gateway dies before there is a record.
 const KEEP_ALIVE: Duration = Duration::from_secs(90);
 /// For so long, a step goes on to the next partition of an index without documents, since there may be thousands of those.
 const TIME_FOR_EMPTY_INDEXES: Duration = Duration::from_secs(1);
+const TIME_FOR_THE_LOG: Duration = Duration::from_secs(10);
 const MAX_METADATA_BYTES: usize = 1024;
 
 pub struct Create {
@@ -259,6 +260,9 @@ impl Job for Create {
         if progress.done < progress.indexes.len() * width {
             return save_some(step, &store, &begun, progress).await.map(|()| None);
         }
+        if self.is_automatic && begun.head.has_originals {
+            await_log(step, &begun.head).await?;
+        }
         let manifest = gather(step, &store, begun, progress).await?;
         if store.has(&path).await? {
             store.claim_name(&manifest).await?;
@@ -462,6 +466,23 @@ async fn announce(store: &Store, mut head: Head, pin: Pin, indexes: &[(IndexId, 
         store.replace_root(&path, &begun).await?;
     }
     Ok(begun)
+}
+
+/// A follower can load a snapshot only with the segment that has its epoch. So it is not to be restored before there is one,
+/// unless the log is held up.
+async fn await_log(step: &Step, head: &Head) -> Result<()> {
+    let began = Instant::now();
+    let is_behind = |task: &JobInfo| {
+        let is_own = |stream: &str| head.is_base_of(stream);
+        continuous::status(task, "stream").as_str().is_some_and(is_own)
+            && continuous::status(task, "saved_epoch").as_u64() < Some(head.epoch.0)
+    };
+    while began.elapsed() < TIME_FOR_THE_LOG
+        && running_tasks(step.gateway(), step.time_left()).await?.values().any(is_behind)
+    {
+        sleep(TIME_FOR_THE_LOG / 100).await;
+    }
+    Ok(())
 }
 
 /// Reads the lists back, and checks them against the groups' counts and the objects that the store has.

@@ -116,6 +116,7 @@ impl Round<'_> {
             self.segments.last().filter(|_| self.step.gateway().known_cluster_version() >= ClusterVersion::V11)
         {
             (adoption.source_time, adoption.least_seq) = (Since(last.log_time), Since(last.followed().least_seq));
+            adoption.has_old_rules = Since(last.followed().version.is_none());
         }
         Ok(if at.keys < keys.len() { Outcome::Adopt(count, adoption) } else { Outcome::Ended(count, adoption) })
     }

@@ -2,6 +2,7 @@
 
 use crate::format::*;
 use crate::store::{AT_ONCE, Store, sha256};
+use epochal_compat::ClusterVersion;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_gateway::{Blueprint, Replication};
 use epochal_jobs::Step;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 pub struct Standing {
     pub blueprint: Blueprint,
     pub replication: Replication,
+    pub version: ClusterVersion,
 }
 
 impl Standing {
@@ -46,7 +48,8 @@ impl Standing {
         let (blueprint, (keys, seqs), all_keys) = try_join3(blueprint, keys, all_keys).await?;
         let is_last = fenced.is_some_and(|fenced| fenced <= epoch);
         let (successor, least_seq) = (successor.0.filter(|_| is_last), self.replication.first_seq());
-        Ok(ForFollowers { blueprint, hash, keys, all_keys, seqs, is_last, successor, least_seq })
+        let version = Some(self.version).filter(|&it| it >= ClusterVersion::V11);
+        Ok(ForFollowers { blueprint, hash, keys, all_keys, seqs, is_last, successor, least_seq, version })
     }
 }
 

@@ -113,7 +113,7 @@ impl<'a> Candidates<'a> {
     ) -> Result<Candidates<'a>, Error> {
         let account = searcher.groups.account().part();
         account.charge(MEMORY_FOR_A_CANDIDATE * wanted.page.max(wanted.max_exhaustive))?;
-        let has_rules_of_11 = searcher.groups.cluster_version() >= ClusterVersion::V11;
+        let has_rules_of_11 = searcher.groups.version_of_filings() >= ClusterVersion::V11;
         let has_lanes = has_rules_of_11 && searcher.index.schema.is_nested(wanted.target.field);
         let (hits, homes, cells) = Default::default();
         let mut this = Candidates {

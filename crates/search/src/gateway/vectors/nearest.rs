@@ -165,7 +165,7 @@ impl<G: Groups> Searcher<'_, G> {
         min_compared: usize,
     ) -> Result<Vec<Neighbour>, Error> {
         let Nearest { target, filter, .. } = nearest;
-        let has_rules_of_11 = self.groups.cluster_version() >= ClusterVersion::V11;
+        let has_rules_of_11 = self.groups.version_of_filings() >= ClusterVersion::V11;
         let may_compare_all = has_rules_of_11 || *filter != Query::All || self.index.schema.is_nested(target.field);
         let few = if codebook.open().is_empty() { MAX_EXHAUSTIVE } else { 4 * codebook.cell_size() as usize };
         let most = MAX_COMPARED.max(min_compared);
