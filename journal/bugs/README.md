@@ -637,6 +637,8 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [B9: A paused gateway raised the alarm for a restore that had succeeded](v11-b9-a-paused-gateway-raised-a-false-alarm.md)
 - [B10: A restore merged the aliases of two indexes](v11-b10-a-restore-merged-two-indexes-aliases.md)
 - [B11: Lasting failures of a store were silent](v11-b11-lasting-failures-of-a-store-were-silent.md)
+- [B12: A long pause passed for a slow store](v11-b12-a-pause-passed-for-a-slow-store.md)
+- [B13: A gateway that lost large packets kept the backup](v11-b13-a-gateway-with-a-wrong-mtu-kept-the-backup.md)
 - [C1: A member gave up its log for a replaced machine's](v11-c1-a-member-gave-up-its-log-for-a-replaced-machines.md)
 - [C2: A restart during an upgrade elected a second leader](v11-c2-a-restart-during-an-upgrade-elected-a-second-leader.md)
 - [C3: The member with the only whole log refused itself](v11-c3-the-only-whole-log-was-kept-out.md)
@@ -664,6 +666,10 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [F22: A fence that was lifted came back](v11-f22-a-lifted-fence-came-back.md)
 - [F23: A follower showed what lay beyond its sync point](v11-f23-a-follower-showed-what-lay-beyond-its-sync-point.md)
 - [F24: An upgraded follower found other hits than its source](v11-f24-an-upgraded-follower-found-other-hits.md)
+- [F25: A forced promotion gave up a sound snapshot](v11-f25-a-forced-promotion-gave-up-a-sound-snapshot.md)
+- [F26: A lifted fence came back after a planned promotion was forced](v11-f26-a-fence-came-back-after-a-forced-switch.md)
+- [F27: An upgrade fenced a source whose successor had been given up](v11-f27-an-upgrade-fenced-a-source.md)
+- [F28: A forced promotion beside a gap logged nothing](v11-f28-a-forced-promotion-did-not-say-what-it-left.md)
 - [I1: A quote cut an escaped JSON array](v11-i1-a-quote-cut-an-escaped-array.md)
 - [I2: A stock of `5.000` was stored as 5000](v11-i2-a-stock-was-multiplied-by-a-thousand.md)
 - [I3: A dialect ignored `--spaces trim`](v11-i3-a-dialect-kept-padding.md)

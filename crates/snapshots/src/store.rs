@@ -26,6 +26,8 @@ use tokio::time::sleep;
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// Operators are told of a call that has taken so long, since it may go on for minutes. One stall and its retry take less.
 const SLOW: Duration = Duration::from_secs(40);
+/// More than any packet holds, since a link with a wrong MTU carries small ones.
+const PROBE_BYTES: usize = 16 << 10;
 const ZSTD_LEVEL: i32 = 3;
 pub const MARK: &str = "repository.json";
 /// How many small files are read at once.
@@ -123,7 +125,10 @@ impl Store {
         call: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         let tell = async {
-            sleep(SLOW).await;
+            // A pause of this gateway counts as only one of these.
+            for _ in 0..8 {
+                sleep(SLOW / 8).await;
+            }
             let reason = fault(&self.name, format!("{doing} [{path}] has taken over {} s", SLOW.as_secs())).reason;
             alarm::raise(format_args!("{reason}"));
             let _delay = self.delays.begin(&reason);
@@ -272,8 +277,9 @@ impl Store {
     pub async fn probe(&self) -> Result<()> {
         let probe = format!("probes/{:x}", self.host.random());
         // A write that is tried again may find itself.
-        self.create_root(&probe, &1).await?;
-        let is_sound = !self.create_root(&probe, &2).await? && self.root(&probe).await? == Some(1);
+        let first = "1".repeat(PROBE_BYTES);
+        self.create_root(&probe, &first).await?;
+        let is_sound = !self.create_root(&probe, &"2").await? && self.root(&probe).await? == Some(first);
         self.delete(&probe).await?;
         is_sound.then_some(()).ok_or_else(|| fault(&self.name, "the store does not honour conditional writes"))
     }

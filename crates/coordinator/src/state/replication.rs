@@ -161,6 +161,9 @@ impl State {
         let replication = self.edit_replication();
         if replication.fenced.is_none() {
             (replication.fenced, replication.successor) = (Some(epoch), Since(successor));
+        } else if successor == replication.successor.0.map(|planned| !planned) {
+            // The same follower has been forced since. To lift the fence gives up that claim too.
+            replication.successor = Since(successor);
         }
         self.outdate_targets(&Vec::from_iter(self.catalog.current().map(|index| index.id)));
     }

@@ -24,11 +24,15 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// Looks once, unless the cluster is fenced already. A failure says nothing of whether there is one.
+    /// Looks once. A fenced cluster looks only whether its successor has been forced since. A failure says nothing of whether there is one.
     pub async fn find(gateway: &Gateway, store: &Store) -> Result<Option<Claim>> {
-        let may_be =
-            gateway.known_cluster_version() >= ClusterVersion::V10 && gateway.known_replication().fenced.is_none();
+        let (may_be, known) = (gateway.known_cluster_version() >= ClusterVersion::V10, gateway.known_replication());
         let Some(cluster) = gateway.cluster().filter(|_| may_be) else { return Ok(None) };
+        if known.fenced.is_some() {
+            let Some(planned) = known.successor.0 else { return Ok(None) };
+            let forced = Claim::at(store, forced_successor_path(cluster)).await?;
+            return Ok(forced.filter(|it| it.successor == Some(!planned)));
+        }
         match join(Claim::at(store, forced_successor_path(cluster)), Claim::at(store, successor_path(cluster))).await {
             (Ok(Some(forced)), _) | (_, Ok(Some(forced @ Claim { stream: None, .. }))) => Ok(Some(forced)),
             (forced, planned) => forced.and(planned),

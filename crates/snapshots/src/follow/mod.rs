@@ -115,6 +115,9 @@ pub struct Progress {
     has_stray_keys: bool,
     #[serde(default)]
     fallback: Option<Fallback>,
+    /// The UUIDs of the snapshots that it has failed to load since it was forced.
+    #[serde(default)]
+    given_up: Vec<String>,
     is_paused: bool,
     /// Of the snapshot that it loads, and of those that it has.
     total: u64,
@@ -198,6 +201,7 @@ impl Job for Follow {
             hindrance: None,
             has_stray_keys: false,
             fallback: None,
+            given_up: Vec::new(),
             is_paused,
             total: 0,
             documents: 0,
@@ -248,7 +252,11 @@ impl Job for Follow {
         let end = match outcome {
             Ok(end) => end,
             Err(damage) if is_damage(&damage) && progress.fallback.is_none() => {
-                return match opened.later_beacon(progress).await? {
+                let uuid = &progress.beacon.uuid;
+                if progress.has_forced && progress.blueprint.is_none() && !progress.given_up.contains(uuid) {
+                    progress.given_up.push(uuid.clone());
+                }
+                return match opened.later_beacon(progress, &following).await? {
                     Some(beacon) => progress.reload(step, beacon).await.map(|()| None),
                     None if progress.may_fall_back(step, &following) => Ok(progress.fall_back(step, damage)),
                     None => Err(damage),
@@ -348,7 +356,7 @@ impl Opened {
         self.note_earlier_fence(step, progress).await?;
         match progress.phase {
             _ if following.order == FollowerOrder::Force && !progress.has_forced => {
-                self.claim_by_force(step, progress).await?
+                self.claim_by_force(step, progress, following).await?
             }
             Phase::Loading(at, mapped) => self.load(step, progress, at, mapped).await?,
             Phase::Replaying(at) => self.replay(step, progress, at).await?,
@@ -486,10 +494,11 @@ impl Opened {
     }
 
     /// The source's, if it names a snapshot that lies beyond a segment which is missing or damaged.
-    async fn later_beacon(&self, progress: &Progress) -> Result<Option<Beacon>> {
+    async fn later_beacon(&self, progress: &Progress, following: &Following) -> Result<Option<Beacon>> {
         let beacon = self.store.sound_root::<Beacon>(&beacon_path(progress.source)).await?;
-        match beacon.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)) {
-            None if progress.has_forced => self.unlit_beacon(progress).await,
+        let is_new = |it: &Beacon| !progress.given_up.contains(&it.uuid);
+        match beacon.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch) && is_new(it)) {
+            None if progress.has_forced => self.unlit_beacon(progress, following).await,
             beacon => Ok(beacon),
         }
     }

@@ -32,11 +32,15 @@ impl Opened {
             FollowerOrder::Force if is_whole => Ok(Break(Some(promote(step, progress, true)))),
             FollowerOrder::Force if self.tail.segments().is_empty() => match self.outlook(progress).await? {
                 Outlook::More | Outlook::Growth => Ok(Continue(())),
-                Outlook::Snapshot(beacon) => progress.reload(step, beacon).await.map(|()| Break(None)),
-                Outlook::Gap(_) if let Some(beacon) = self.unlit_beacon(progress).await? => {
-                    progress.reload(step, beacon).await.map(|()| Break(None))
-                }
-                Outlook::End | Outlook::Gap(_) => Ok(Break(Some(promote(step, progress, false)))),
+                Outlook::End => Ok(Break(Some(promote(step, progress, false)))),
+                Outlook::Snapshot(_) | Outlook::Gap(_) => match self.later_beacon(progress, following).await? {
+                    Some(beacon) => progress.reload(step, beacon).await.map(|()| Break(None)),
+                    None => {
+                        let path = segment_path(&progress.beacon.stream, progress.after);
+                        let how = "is missing or damaged, and no sound snapshot leads to the log beyond it";
+                        Ok(Break(progress.fall_back(step, self.store.damaged(&path, how))))
+                    }
+                },
             },
             FollowerOrder::Promote if progress.has_rival => self.withdraw(step, progress).await,
             FollowerOrder::Promote if progress.awaits_deletes(step, following) => Ok(Continue(())),
@@ -82,10 +86,18 @@ impl Opened {
     }
 
     /// Tells the source to stop, whatever state its backup is in, and whoever has claimed its place before.
-    pub(super) async fn claim_by_force(&self, step: &Step, progress: &mut Progress) -> Result<()> {
+    pub(super) async fn claim_by_force(
+        &self,
+        step: &Step,
+        progress: &mut Progress,
+        following: &Following,
+    ) -> Result<()> {
         // It has another name than the planned one, whose fence may have been lifted since.
         let claim = Successor { cluster: own_number(step)?, stream: None, token: progress.token.map(|it| !it) };
-        if step.gateway().known_cluster_version() >= ClusterVersion::V11 {
+        // A source at version 10 would pass this file over, and then be fenced by its upgrade.
+        let is_of_11 = progress.beacon.has_deletes
+            || following.points.last().is_some_and(|it| it.epoch > following.old_rules_through.0);
+        if is_of_11 && step.gateway().known_cluster_version() >= ClusterVersion::V11 {
             self.store.replace_root(&forced_successor_path(progress.source), &claim).await?;
         }
         self.store.replace_root(&successor_path(progress.source), &claim).await?;
@@ -93,13 +105,15 @@ impl Opened {
         Ok(())
     }
 
-    /// What the source would have written for its newest snapshot, if that is later than all that the follower has. It may have
-    /// been lost before it could, or its beacon may be damaged.
-    pub(super) async fn unlit_beacon(&self, progress: &Progress) -> Result<Option<Beacon>> {
+    /// What the source would have written for its newest snapshot beyond the last sync point. It may have been lost before it
+    /// could, or its beacon may be damaged, or name one that is.
+    pub(super) async fn unlit_beacon(&self, progress: &Progress, following: &Following) -> Result<Option<Beacon>> {
         let (manifests, streams) = (self.store.roots().await?.manifests, self.store.streams().await?);
         let heads = manifests.iter().rev().map(|it| &it.head);
         let heads = heads.filter(|it| it.cluster == progress.source && it.has_originals);
-        for head in heads.filter(|it| it.epoch > progress.after.max(progress.beacon.epoch)) {
+        // A load or its first round may have failed, and an earlier snapshot may do.
+        let last_point = following.points.last().map(|it| it.source_epoch);
+        for head in heads.filter(|it| Some(it.epoch) > last_point && !progress.given_up.contains(&it.uuid)) {
             for (stream, afters) in streams.iter().filter(|(stream, _)| head.is_base_of(stream)) {
                 // A snapshot that begins at a segment's very end is marked by the next.
                 for &after in afters.iter().rev().filter(|&&after| after <= head.epoch).take(2) {
