@@ -16,9 +16,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const LANES: usize = 16;
 /// Of a restore, beside which clients write.
 pub const BATCHES_OF_A_RESTORE: usize = Applier::BATCHES_AT_ONCE;
-/// A follower has no such clients, and all of its batches must end before each sync point. This is a second's worth at the peak,
-/// so that partitions and groups work on different epochs of a round at once.
-pub const BATCHES_OF_A_FOLLOWER: usize = 256;
+/// A follower has no such clients, and all of its batches must end before each sync point. To have 256 under way did no better.
+/// See journal/operations/a-follower-at-the-peak.md.
+pub const BATCHES_OF_A_FOLLOWER: usize = 96;
 /// Of the changes that are in the lanes.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 

@@ -9,7 +9,8 @@ judges a gateway by a probe of one byte. That passes, so the job keeps its lease
 
 Control: all of that gateway's packets to the bucket are lost, and another takes over. Needs root, `unshare`, `ip` and `nft`, and takes four minutes.
 """
-import os, sys
+import os
+import sys
 
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 if not os.environ.get("INSIDE"):
