@@ -35,6 +35,11 @@ Addresses were the first idea. They tell nothing if the copy had the same ones, 
 
 The tests are the last three stories of `testing/sim/tests/addresses/vetting.rs`, and `the_cluster_comes_back_once_such_a_disk_is_gone`, which was expected to fail.
 
+## New seeds
+
+With this fix, the marks of K1 and the patience of R9, 300 seeds were run from each of 912000000, 4012000000, 6012000000 and 7012000000. One failed, and lost nothing.
+4012000237 is K34: a member with a damaged log had moved beside a vacant seat. The simulation's operator moved it once, to another new address, and did not find the advice again at a gateway that still had the former seed.
+
 ## What it costs
 
 Beside a vacant seat, if both survivors restart and one has a disk from before its last start, they wait for the third. That is just what the copy looks like, so no rule could do both. An empty disk in its place ends the wait.
