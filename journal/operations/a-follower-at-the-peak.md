@@ -53,3 +53,8 @@ So that pause was not reproduced, and its cause is not known.
 
 `succession --s3` held on the seeds 7801 to 7805, and so did `disaster` with `CUTS=1`. Nine of the ten planned promotions paused writes for 0.4 to 2.7 s. In the other, the follower was cut off from its store for 14 s,
 and the pause took 26.8 s. It was not traced. A call that hangs is given up only after 30 s, which would explain it.
+
+## After a forced promotion
+
+`shadow` (seed 7811) and `amplify --short` were each given a cluster that had just been promoted by force, so that all its indexes began beyond the leap of seqs. Both held, on a debug build.
+An earlier run of that seed gave no verdict, since a node did not start again after a SIGTERM on crowded cores. That build lacked `7ba9f03b`, which cures such a start. The two checkers were not run so.
