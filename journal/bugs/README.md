@@ -738,6 +738,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [R17: A copy of 0.9's disks was refused beside an upgraded original](v11-r17-a-copy-of-old-disks-was-refused.md)
 - [R18: A node that went back to 0.9 was taken for a copy](v11-r18-a-node-that-went-back-was-taken-for-a-copy.md)
 - [An empty gateway with one stale seed did not start while a zone was down](v11-an-empty-gateway-needed-two-right-seeds.md)
+- [Six faults in the fixes of vectors (three are open)](v11-t-faults-in-the-fixes-of-vectors.md)
 - [Many nested facets pass a node's memory (open)](v11-t-many-nested-facets-pass-memory.md)
 - [The shipped balancer refused what a gateway takes](v11-the-balancer-refused-what-a-gateway-takes.md)
 - [R8: A merge held up a node's stop, and its next start failed](v11-r8-a-merge-held-up-a-stop.md)

@@ -12,7 +12,7 @@ use epochal_compat::Since;
 use epochal_dsl::failure::{Failure, Result};
 use epochal_dsl::json;
 use epochal_gateway::Remapped;
-use epochal_model::{AnalysisRules, Analyzers, ErrorKind, MappingChange, Schema, SettingsChange};
+use epochal_model::{AnalysisRules, Analyzers, ErrorKind, Index, MappingChange, Pattern, Schema, SettingsChange};
 use epochal_source::Obstacles;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -54,13 +54,23 @@ async fn change_all(mut request: Request<'_>, expression: Option<&str>, are_repo
     let terms = request.terms()?;
     request.body.clear();
 
-    let chosen =
-        indexes::choose_to_change(&mut request, expression, |_, index| (index.id, index.shards, index.name.clone()))
-            .await?;
+    let fits_space = |name: &String| {
+        [name.clone(), format!("{name}.*")].iter().any(|it| Pattern::new(it).fits(Schema::VECTOR_SPACE))
+    };
+    let resets_space = kept.iter().any(|(name, value)| value.is_none() && fits_space(name));
+    let final_setting = |index: &Index| match shards {
+        Some(asked) if asked != index.shards => Some("number_of_shards"),
+        _ => Some(Schema::VECTOR_SPACE).filter(|name| resets_space && index.schema.settings.contains_key(*name)),
+    };
+    let chosen = indexes::choose_to_change(&mut request, expression, |_, index| {
+        (index.id, final_setting(index), index.name.clone())
+    })
+    .await?;
     let (epoch, chosen) = (chosen.epoch, chosen.value);
     let chosen = chosen.and_then(|chosen| {
-        let unchanged = |(id, own, name)| shards.is_none_or(|asked| asked == own).then_some((id, name));
-        chosen.into_iter().map(unchanged).collect::<Option<Vec<_>>>().ok_or_else(|| is_final("number_of_shards"))
+        let unless_final =
+            |(id, setting, name): (_, Option<&str>, _)| setting.map_or(Ok((id, name)), |it| Err(is_final(it)));
+        chosen.into_iter().map(unless_final).collect::<Result<Vec<_>>>()
     });
     let change = SettingsChange { settings: kept, preserves_existing, chosen_at: Since(Some(epoch)) };
     let nulls = analysis.iter().filter(|(_, value)| value.is_null()).map(|(name, _)| name.as_str());

@@ -117,10 +117,11 @@ impl Fuser {
     pub async fn run(&self, searcher: &Searcher<'_>, post_filter: Option<&Query>, count_up_to: u64) -> Result<Fused> {
         let mut fused = self.fuse(searcher, post_filter, count_up_to).await?;
         if self.min_score.is_some() && self.has_aggregations {
-            fused.counted = match post_filter {
+            let reaching = match post_filter {
                 Some(_) => Box::pin(self.fuse(searcher, None, 0)).await?.candidates,
                 None => fused.candidates.clone(),
             };
+            fused.counted = filtered(fused.counted, reaching);
         }
         Ok(fused)
     }

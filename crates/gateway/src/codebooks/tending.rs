@@ -138,7 +138,11 @@ impl Survey {
         let waiting = leaving.iter().map(|cell| vectors[cell]).sum();
         let outdated = if has_lanes { edition.open_without_lanes() } else { 0 };
         let of_regions = codebook.open().iter().enumerate().filter_map(|(place, region)| {
-            let own = Vec::from_iter(region.cells.iter().map(|cell| vectors[cell]));
+            // A sample may lack the few documents whose vectors make one cell long, and each training would then leave it so. Hence
+            // the further vectors of documents count only for the region as a whole.
+            let further: u64 = region.cells.iter().map(|cell| vectors[cell] - lengths[cell]).sum();
+            let length = |(place, cell)| lengths[cell] + (further + place) / region.cells.len() as u64;
+            let own = Vec::from_iter((0..).zip(&region.cells).map(length));
             let anew = (place < outdated).then(|| policy.training(own.iter().sum()));
             Some((Some(place), anew.or_else(|| policy.for_region(region, &own, waiting))?))
         });
