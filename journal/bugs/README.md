@@ -706,6 +706,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [K51: A slow gateway kept refusing its writes](v11-k51-a-slow-gateway-kept-refusing.md)
 - [Hiccups got searches refused](v11-hiccups-got-searches-refused.md)
 - [Stalls left a margin that refused slow bulks for good](v11-stalls-left-a-margin-for-good.md)
+- [A flapping network passed for an overload](v11-a-flapping-network-passed-for-an-overload.md)
 - [L4: The referee blamed a late write of unknown outcome](v11-l4-the-referee-blamed-a-late-write.md)
 - [A large proposal that had ended well kept a draining gateway from answering](v11-large-proposal-switches-off-the-drain.md)
 - [A member dropped out after an old build had tried to register](v11-member-dropped-out-after-an-upgrade.md)

@@ -264,7 +264,13 @@ impl Door {
         self.writes.is_standing()
             || self.writes.is_shedding(now)
             || self.usual_timeout < targets::WRITE * 2 && self.pressure.is_too_slow_for(self.usual_timeout, now)
-            || (is_busy || self.pressure.is_starved(now)) && !self.pressure.is_stalled(now)
+            || (is_busy || self.is_starved_by_requests(now)) && !self.pressure.is_stalled(now)
+    }
+
+    /// A network that comes and goes slows both epochs and rounds too. So it takes requests in hand to blame the clients.
+    fn is_starved_by_requests(&self, now: Duration) -> bool {
+        let piles_up = |backlog: &Backlog| backlog.is_long() || backlog.is_shedding(now);
+        self.pressure.is_starved(now) && (piles_up(&self.reads) || piles_up(&self.writes))
     }
 
     /// The transit of epochs, if writes are being refused or the cluster is starved.
@@ -289,8 +295,9 @@ impl Door {
                 let is_usual = self.is_usual_write(now);
                 // The count of refusals outlives a flood by a second, but with no read in hand there is none to make room for.
                 let is_over_share = self.refusals.refuses_write(now) && self.reads.in_hand() > 0;
-                let has_time =
-                    self.transit_in_overload(now).is_none_or(|it| it.mul_f64(targets::TRANSITS_TO_ENTER) < time);
+                let is_overload = self.writes.is_shedding(now) || self.is_starved_by_requests(now);
+                let transit = self.transit_in_overload(now).filter(|_| is_overload);
+                let has_time = transit.is_none_or(|it| it.mul_f64(targets::TRANSITS_TO_ENTER) < time);
                 let admitted =
                     has_time && !self.writes.refuses(now) && (is_usual || !(is_over_share || self.reads.refuses(now)));
                 if admitted {

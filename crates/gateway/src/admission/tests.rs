@@ -223,6 +223,23 @@ fn door_of_writes_that_time_out(in_hand: usize, epoch_at: fn(u64) -> u64) -> (Do
 }
 
 #[test]
+fn slow_epochs_and_slow_rounds_are_no_overload_while_few_requests_are_in_hand() {
+    let blames_clients = |reads: usize| {
+        let (mut door, took) = (new_door(), Duration::from_millis(300));
+        door.observe(Round::default(), Duration::ZERO);
+        door.writes.enter(Duration::ZERO);
+        for round in 1..=3 {
+            door.observe(Round { sealed: Epoch(round + 3), watermark: Epoch(round), took }, took * round as u32);
+        }
+        let now = 3 * took;
+        assert!(door.pressure.is_starved(now));
+        (0..reads).for_each(|_| door.reads.enter(now));
+        [!door.admits(Work::Write, took, now), door.has_a_queue_of_writes(now)]
+    };
+    assert_eq!([1, 100].map(blames_clients), [[false; 2], [true; 2]]);
+}
+
+#[test]
 fn writes_that_time_out_are_an_overload_only_if_they_are_many_and_epochs_go_on() {
     let refuses = |in_hand, epoch_at| {
         let (mut door, now) = door_of_writes_that_time_out(in_hand, epoch_at);
