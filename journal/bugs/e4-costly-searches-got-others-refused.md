@@ -69,3 +69,16 @@ The script now also judges the slowest cheap search, which is the first. The lin
 | 5,000, so that nearly only the load counts | 1.43, 1.19, 1.72, 1.00 and 0.63 |
 
 At another gateway it took 0.24 to 0.55 s. The last row is no cure, and would let new shapes starve a steady one that is not cheap. So it was taken out again. A cure needs a pass's cost before it has run.
+
+## Judging a new shape by its effort
+
+A step's `effort` is known before it runs. So a step of a shape without a pass was taken for cheap if its effort was under a quarter of the usual pass's. These were optimised builds on six cores.
+
+| Rule | The cheap searches' median, in s | The slowest in each run |
+| --- | --- | --- |
+| As it is, beside other scripts | 0.17 | 1.78 |
+| By effort, where the wait is over 40 ms | 0.02 to 0.04 | 2.26, 2.48, 1.82 and 2.46 |
+| By effort, also behind more than 16 steps | 0.01 to 0.02 | 1.97, 1.94 and 1.79 |
+
+So it was taken out again. Profiles put nearly all of the slowest searches' time in the replica's queue, also for some whose shape was known. The likely cause is that a step which finds a short line is not spared,
+and the flood's spared steps then take three turns of four ahead of it. A cure would have to judge the waiting steps again once the line is long.

@@ -34,3 +34,8 @@ None of these was built.
 | Refuse writes during a stall too | An election or a frozen node would then give 429s, where no request is to fail. |
 
 A cure has to give the coordinator and the keepers threads that searches never share.
+
+## With one rule of admission
+
+[That rule](../overload/one-rule-of-admission.md) keeps edits in line at their gateway, and lowers the shares of both kinds while epochs and rounds are slow. On `perf` builds, the script's longest gap was 0.9, 1.0, 1.0, 1.5 and 2.6 s just before it,
+and 0.5, 0.7, 1.1 and 1.4 s with it. At most two of some 20,000 writes had an unknown outcome with either. So the earlier cures of overload had done most of the work, and four runs are too few to call the rest cured. Members still share their threads with searches.
