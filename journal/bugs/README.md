@@ -704,6 +704,7 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [L2: With a short timeout, an overload stopped all acknowledgements](v11-l2-a-short-timeout-stopped-all-acknowledgements.md)
 - [L3: Many gateways together let in too much](v11-l3-many-gateways-let-in-too-much.md)
 - [K51: A slow gateway kept refusing its writes](v11-k51-a-slow-gateway-kept-refusing.md)
+- [Slow disks passed for a queue](v11-slow-disks-passed-for-a-queue.md)
 - [Hiccups got searches refused](v11-hiccups-got-searches-refused.md)
 - [Stalls left a margin that refused slow bulks for good](v11-stalls-left-a-margin-for-good.md)
 - [A flapping network passed for an overload](v11-a-flapping-network-passed-for-an-overload.md)

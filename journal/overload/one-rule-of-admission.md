@@ -46,4 +46,5 @@ The last row still refused some requests at half of the capacity, so its thresho
 
 - On 399 nodes, the first three or four seconds of an overload still acknowledge few edits. About 200 are let in before two rounds have been slow, and they wait until the searches have given way.
 - There, edits take about 300 ms even at the capacity, and a `timeout` of 400 ms gets most of them refused. Thresholds that were a third as high raised the edits that were done only from 29% to 38%, and refused requests at half of the capacity.
+- [Disks that become slow under the load](../bugs/v11-slow-disks-passed-for-a-queue.md) pass for a queue.
 - A gateway whose writes take over 1.5 s however few they are still refuses most of them. More room would be as much more latency in each overload that leaves epochs prompt.

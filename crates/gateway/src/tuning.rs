@@ -33,6 +33,8 @@ pub mod backlog {
     pub const MAX_QUEUEING: Duration = Duration::from_millis(500);
     /// More reads than finish in this time would only lengthen the replicas' queues, until they refused some.
     pub const TURN_OF_A_READ: Duration = Duration::from_millis(40);
+    /// While epochs are prompt, a burst of writes may have the square of the share under way, divided by this.
+    pub const BURST_DIVISOR: f64 = 4.0;
     /// So many are under way for each of a gateway's share, since they come in waves.
     pub const TURNS_FOR_A_SHARE: f64 = 1.5;
 }
@@ -48,6 +50,8 @@ pub mod targets {
     /// They lose that between half of this transit and all of it, or of this part of their timeout.
     pub const QUEUING: Duration = Duration::from_millis(240);
     pub const QUEUING_IN_A_TIMEOUT: f64 = 0.33;
+    /// Where epochs are slow however few the writes are, it is so many times their transit.
+    pub const QUEUING_IN_TRANSITS: u32 = 3;
     /// With less time than this, writes have less room in proportion, down to that for the other. It goes by about so many of them.
     pub const AMPLE_TIMEOUT: Duration = Duration::from_secs(2);
     pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
@@ -97,6 +101,9 @@ pub mod pressure {
     /// The transit is taken over about so long, and over no fewer epochs.
     pub const MEMORY: Duration = Duration::from_millis(300);
     pub const FEWEST_EPOCHS: f64 = 0.5;
+    /// That beside few writes is taken over about the one time, and fades in an overload over the other.
+    pub const UNLOADED_MEMORY: Duration = Duration::from_secs(2);
+    pub const UNLOADED_FADING: Duration = Duration::from_secs(20);
     pub const LONGEST_LOOK: Duration = Duration::from_millis(500);
     /// With epochs under way, a watermark that has stood for so long has stalled.
     pub const STALL: Duration = Duration::from_millis(700);

@@ -13,8 +13,8 @@
 
 use crate::admission::{Work, pressure::Look, share::Share};
 use crate::tuning::backlog::{
-    DRAINING, FEW, HICCUP, LONGEST_PERIOD, MAX_QUEUEING, MAX_WORK, MILD, NEARLY_FULL, PERIOD, RATE_MEMORY, RECOVERY,
-    RUN, RUNS_IF_MILD, SHORT_RUN, SURGING, TURN_OF_A_READ, TURNS_FOR_A_SHARE,
+    BURST_DIVISOR, DRAINING, FEW, HICCUP, LONGEST_PERIOD, MAX_QUEUEING, MAX_WORK, MILD, NEARLY_FULL, PERIOD,
+    RATE_MEMORY, RECOVERY, RUN, RUNS_IF_MILD, SHORT_RUN, SURGING, TURN_OF_A_READ, TURNS_FOR_A_SHARE,
 };
 use crate::tuning::share::MOST;
 use std::{collections::BTreeMap, time::Duration};
@@ -27,6 +27,8 @@ pub(super) struct Room {
     pub target: Duration,
     /// How much of its share it may use.
     pub part: f64,
+    /// From zero to one, as the cluster has room for a burst.
+    pub ease: f64,
     pub is_starved: bool,
 }
 
@@ -107,6 +109,11 @@ impl Backlog {
     /// Those of them that have their turn.
     pub fn running(&self) -> usize {
         self.running
+    }
+
+    /// Whether no more than its share are in hand.
+    pub fn has_few(&self) -> bool {
+        self.in_hand as f64 <= self.floor()
     }
 
     pub fn is_shedding(&self, now: Duration) -> bool {
@@ -266,7 +273,10 @@ impl Backlog {
                 // Reads that meet their target are not held up by a share that has fallen.
                 as_a_rule.max(in_time(self.room.target).min(TURNS_FOR_A_SHARE * MOST))
             }
-            Work::Write => in_time(self.room.target).max(self.floor()),
+            Work::Write => {
+                let burst = self.room.ease * self.floor().powi(2) / BURST_DIVISOR;
+                in_time(self.room.target).max(self.floor()).max(burst)
+            }
         };
         (turns.round() as usize).max(1)
     }

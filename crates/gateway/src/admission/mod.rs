@@ -224,6 +224,7 @@ impl Door {
 
     fn observe(&mut self, round: Round, now: Duration) {
         let Some(look) = self.pressure.observe(round, self.usual_timeout, now) else { return };
+        self.pressure.learn_unloaded(&look, self.writes.has_few(), self.writes.is_shedding(now), now);
         self.reads.steer(&look, now);
         self.writes.steer(&look, now);
         self.revise_rooms(now);
@@ -325,11 +326,16 @@ impl Door {
 /// For reads, and for writes that have so long a timeout.
 fn rooms(pressure: &Pressure, timeout: Duration, now: Duration) -> [Room; 2] {
     let is_starved = pressure.is_starved(now);
-    let queuing = targets::QUEUING.min(timeout.mul_f64(targets::QUEUING_IN_A_TIMEOUT));
+    let queuing = targets::QUEUING.max(targets::QUEUING_IN_TRANSITS * pressure.unloaded);
+    let is_ample = timeout > AMPLE_TIMEOUT * 3 / 4;
+    let queuing = if is_ample { queuing } else { queuing.min(timeout.mul_f64(targets::QUEUING_IN_A_TIMEOUT)) };
     let ease = (2.0 - 2.0 * pressure.transit(now).div_duration_f64(queuing)).clamp(0.0, 1.0);
     let part = timeout.div_duration_f64(AMPLE_TIMEOUT);
     let target = (targets::WRITE + (targets::SLOW_WRITE - targets::WRITE).mul_f64(ease)).mul_f64(part);
-    [Room { target: targets::READ, part: 1.0, is_starved }, Room { target, part, is_starved }]
+    [
+        Room { target: targets::READ, part: 1.0, ease: 0.0, is_starved },
+        Room { target, part, ease: if is_ample { ease } else { 0.0 }, is_starved },
+    ]
 }
 
 #[cfg(test)]

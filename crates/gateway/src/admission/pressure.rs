@@ -8,7 +8,7 @@
 
 use crate::tuning::pressure::{
     CREEP, DOUBT, FEWEST_EPOCHS, IDLE_EPOCH, LATE, LATE_IN_A_TIMEOUT, LONGEST_LOOK, MEMORY, SLOW_ROUND,
-    SLOW_ROUND_IN_A_TIMEOUT, SPELL, STALL,
+    SLOW_ROUND_IN_A_TIMEOUT, SPELL, STALL, UNLOADED_FADING, UNLOADED_MEMORY,
 };
 use epochal_coordinator::MAX_EPOCHS_UNDER_WAY;
 use epochal_model::Epoch;
@@ -33,6 +33,8 @@ pub(super) struct Pressure {
     /// It creeps up, so that a network which has become slower is no longer taken for a lack of cores.
     quickest_round: Duration,
     starved_until: Duration,
+    /// The transit however few the writes are, as on slow disks.
+    pub unloaded: Duration,
 }
 
 /// How the cluster has fared since the round before.
@@ -76,6 +78,16 @@ impl Pressure {
     /// By Little's law. A watermark that stands for longer than in an idle cluster counts too, as a starved leader seals nothing.
     pub fn transit(&self, now: Duration) -> Duration {
         self.under_way.div_f64(self.epochs.max(FEWEST_EPOCHS)).max(now.saturating_sub(self.has_risen + IDLE_EPOCH))
+    }
+
+    /// Learns from a look in which this gateway's writes were too few to have lengthened the transit, and forgets while some are refused.
+    pub fn learn_unloaded(&mut self, look: &Look, are_few: bool, are_refused: bool, now: Duration) {
+        if are_refused {
+            self.unloaded = self.unloaded.mul_f64(1.0 - look.length.div_duration_f64(UNLOADED_FADING));
+        } else if are_few && !self.is_stalled(now) {
+            let weight = look.length.div_duration_f64(UNLOADED_MEMORY);
+            self.unloaded = self.unloaded.mul_f64(1.0 - weight) + self.transit(now).mul_f64(weight);
+        }
     }
 
     /// Whether it has been in the last moments.

@@ -16,7 +16,10 @@ struct Model {
     under_way: VecDeque<(u64, usize)>,
     /// The millisecond at which the cluster will have done all that it has been given.
     busy_until: f64,
+    offered: f64,
     sealed: f64,
+    /// In milliseconds.
+    least_transit: f64,
     millis: u64,
     random: u64,
 }
@@ -33,8 +36,16 @@ impl Model {
     fn of(gateways: usize) -> Model {
         let mut gateways = Vec::from_iter((0..gateways).map(|_| new_door()));
         gateways.iter_mut().for_each(|gateway| gateway.share_among(36, Duration::ZERO));
-        let mut model =
-            Model { gateways, under_way: VecDeque::new(), busy_until: 0.0, sealed: 10.0, millis: 0, random: 1 };
+        let mut model = Model {
+            gateways,
+            under_way: VecDeque::new(),
+            busy_until: 0.0,
+            sealed: 10.0,
+            offered: OFFERED,
+            least_transit: EPOCH_MILLIS as f64,
+            millis: 0,
+            random: 1,
+        };
         assert_eq!(model.run(10, 200, 2.0).refused, 0.0);
         model
     }
@@ -52,15 +63,15 @@ impl Model {
             if self.millis.is_multiple_of(100) {
                 // Writes that wait for one another do so in the epochs that are under way, which grow.
                 let wait = (self.busy_until - (self.millis + least_millis) as f64).max(0.0);
-                let transit = (EPOCH_MILLIS as f64 + 2.0 * wait).min(600.0);
-                let under_way = if wait > 0.0 { 3 } else { 1 };
+                let transit = (self.least_transit + 2.0 * wait).min(600.0_f64.max(self.least_transit));
+                let under_way = if transit > EPOCH_MILLIS as f64 { 3 } else { 1 };
                 self.sealed += 100.0 * under_way as f64 / transit;
                 let [sealed, watermark] = [0, under_way].map(|behind| Epoch(self.sealed as u64 - behind));
                 self.gateways.iter_mut().for_each(|it| it.observe(Round { sealed, watermark, took: MILLI }, now));
             }
             for gateway in 0..self.gateways.len() {
                 self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                if (self.random >> 40) as f64 >= OFFERED / 1000.0 * f64::from(1 << 24) {
+                if (self.random >> 40) as f64 >= self.offered / 1000.0 * f64::from(1 << 24) {
                     continue;
                 } else if !self.gateways[gateway].admits(Work::Write, 5000 * MILLI, now) {
                     refused += 1;
@@ -91,6 +102,35 @@ fn writes_that_are_slow_however_few_they_are_do_not_stay_refused() {
             assert!(at_first.refused < 0.2 && later.refused == 0.0, "at {millis} ms: {at_first:?}, then {later:?}");
         }
     }
+}
+
+/// The disks become slow, and the gateways have so many seconds with few writes in which to see that.
+fn assert_that_slow_epochs_refuse_nothing(calm_seconds: u64) {
+    for gateways in [1, 12] {
+        for millis in [560, 700, 950] {
+            let mut model = Model::of(gateways);
+            model.least_transit = 0.6 * millis as f64;
+            if calm_seconds > 0 {
+                model.offered = 0.05 * OFFERED;
+                model.run(calm_seconds, millis, 2.0);
+                model.offered = OFFERED;
+            }
+            let [at_first, later] = [30, 120].map(|seconds| model.run(seconds, millis, 2.0));
+            assert!(at_first.refused < 0.2 && later.refused == 0.0, "at {millis} ms: {at_first:?}, then {later:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_do_those_on_slow_disks() {
+    assert_that_slow_epochs_refuse_nothing(5);
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "refused")]
+fn nor_on_disks_that_become_slow_under_the_load() {
+    assert_that_slow_epochs_refuse_nothing(0);
 }
 
 /// A limit that has fallen would neither fall further nor rise again.

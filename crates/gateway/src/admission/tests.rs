@@ -314,13 +314,13 @@ fn a_request_that_is_given_up_takes_no_turn_with_it() {
     use futures::FutureExt;
     epochal_platform::sim::World::run(0, async |world| {
         let admission = Admission::new(&world.machine("gateway").boot());
-        let mut tickets = Vec::from_iter((0..70).map(|_| admission.enter(Work::Write).unwrap()));
+        let mut tickets = Vec::from_iter((0..102).map(|_| admission.enter(Work::Read).unwrap()));
         tickets.iter_mut().for_each(|ticket| _ = ticket.take_turn().now_or_never());
-        assert_eq!(admission.load(Work::Write), (70, 64, false));
+        assert_eq!(admission.load(Work::Read), (102, 96, false));
         // Three of those in line are called, and never come.
         tickets.drain(..3);
-        assert_eq!(admission.load(Work::Write), (67, 64, false));
+        assert_eq!(admission.load(Work::Read), (99, 96, false));
         tickets.truncate(10);
-        assert_eq!(admission.load(Work::Write), (10, 10, false));
+        assert_eq!(admission.load(Work::Read), (10, 10, false));
     });
 }

@@ -1,0 +1,1 @@
+../shared/edit_load.py
