@@ -1,5 +1,10 @@
 """Clients on one event loop, for the scripts of admission."""
-import asyncio, collections, itertools, json, time
+import asyncio
+import collections
+import itertools
+import json
+import time
+
 NUMBERS = itertools.count()
 
 

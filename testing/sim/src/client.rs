@@ -297,8 +297,8 @@ pub(crate) fn everything() -> Search {
         sort,
         after: None,
         from: 0,
-        size: 10_000,
-        count_up_to: 10_000,
+        size: 16_000,
+        count_up_to: 16_000,
         aggregations: Vec::new(),
     }
 }
