@@ -819,3 +819,4 @@ A letter and a number name a bug of [that review](../testing/review-of-1578a5ae.
 - [A new field's first value was tried by older rules](v11-a-first-value-was-tried-by-older-rules.md)
 - [K85: Quepid could not open the explanation of a `function_score`](v11-k85-quepid-could-not-open-a-function-score.md)
 - [A test counted on a pin that kept nothing](v11-a-test-counted-on-a-pin-that-kept-nothing.md)
+- [The log for an absent peer cost a feed its changes](v11-the-log-for-an-absent-peer-cost-a-feed-its-changes.md)

@@ -128,6 +128,35 @@ fn changes_give_way_before_they_fill_a_disk() {
 }
 
 #[test]
+fn the_log_for_an_absent_peer_gives_way_before_changes_do() {
+    // Logs are kept for as long as real ones.
+    let shape = || Shape::new(["gc dt"; 3]).with_sets(1).with_memory(768 << 20);
+    // The room runs short at each moment between two looks at the disk.
+    for phase in 0..5 {
+        for_seeds(1, shape, async |rig| {
+            let settings = json!({"changes": "after", "changes_retention": "1d"});
+            rig.must("PUT /shop", json!({"settings": settings, "mappings": {"dynamic": false}})).await;
+            rig.must("PUT /sessions", json!({"mappings": {"dynamic": false}})).await;
+            for _ in 0..24 {
+                let noise = String::from_iter((0..500_000).map(|_| char::from(b'a' + rig.below(26) as u8)));
+                rig.must("PUT /shop/_doc/1", json!({"noise": noise})).await;
+            }
+            let away = rig.cluster.impose(&[5], &[Condition::Frozen]);
+            for _ in 0..180 {
+                rig.must("PUT /sessions/_doc/1", json!({"pad": "x".repeat(512 << 10)})).await;
+                sleep(SECOND).await;
+            }
+            sleep(30 * SECOND + phase * SECOND / 2).await;
+            let tight = rig.cluster.impose(&[1, 3], &[Condition::DiskRoom(12 << 20)]);
+            sleep(30 * SECOND).await;
+            assert_eq!(rig.insist("GET /shop/_changes?after=0&size=1", "").await.0, 200, "in phase {phase}");
+            rig.cluster.lift(tight);
+            rig.cluster.lift(away);
+        });
+    }
+}
+
+#[test]
 fn an_epoch_at_which_the_name_meant_another_index_is_refused() {
     for_seeds(1, shape, async |rig| {
         let definition = json!({"settings": {"changes": "after"}, "aliases": {"shop": {}}});

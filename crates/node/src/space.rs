@@ -67,7 +67,9 @@ impl Node {
             self.host.disk_claims().keep_free(memtable_bytes);
             // Logs that are kept for a laggard go before writes would be refused. Short ones stay, or no replica could
             // be copied from a full disk.
-            let is_tight = free_bytes < reserve_bytes + slack_bytes.min(MAX_MARGIN_FOR_LOGS_BYTES);
+            let tight_below = reserve_bytes + slack_bytes.min(MAX_MARGIN_FOR_LOGS_BYTES);
+            let is_tight = free_bytes < tight_below;
+            self.host.disk_claims().set_tight_below(tight_below);
             self.host.disk_claims().limit_spare_logs(is_tight.then_some(slack_bytes / 8));
             // Merges that have yet to begin can wait for room. Flushes cannot, nor can the logs of empty epochs.
             let last_reserve = slack_bytes / 2 + memtable_bytes + self.host.disk_claims().bytes();

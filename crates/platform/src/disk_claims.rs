@@ -14,6 +14,7 @@ pub struct DiskClaims {
     for_writes: Mutex<Option<u64>>,
     under_way: AtomicU64,
     for_spare_logs: Mutex<Option<u64>>,
+    tight_below: AtomicU64,
 }
 
 /// Room for one job, until this is dropped.
@@ -57,6 +58,16 @@ impl DiskClaims {
     /// That limit.
     pub fn for_spare_logs(&self) -> Option<u64> {
         *self.for_spare_logs.lock()
+    }
+
+    /// From now on, the disk counts as nearly full with fewer bytes free than this.
+    pub fn set_tight_below(&self, bytes: u64) {
+        self.tight_below.store(bytes, Relaxed);
+    }
+
+    /// How many of the bytes that are free could be taken before the disk is nearly full.
+    pub fn room_until_tight(&self, free_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.tight_below.load(Relaxed))
     }
 
     /// All that is claimed, whether or not it has been written yet.

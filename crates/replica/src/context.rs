@@ -53,6 +53,8 @@ pub(crate) struct Context {
     pub silent_peers: AtomicU32,
     /// Until then, pins or change logs are close to running short of disk.
     pub room_wanted_until: Mutex<Duration>,
+    /// Until then, the disk may seem short only because of the log that some replica keeps for a peer that is away.
+    pub absence_counts_until: Mutex<Duration>,
     /// The lender of each copy that is under way.
     pub lenders_at_work: Mutex<BTreeMap<ReplicaSet, Peer>>,
 }

@@ -22,7 +22,9 @@ const TRIM_EVERY: Duration = Duration::from_secs(1);
 const LOG_KEPT: Duration = Duration::from_secs(20);
 /// It reaches this far for one that is away, while the disk has ample room. A whole copy costs the set far more.
 const SECONDS_KEPT_FOR_AN_ABSENCE: usize = 600;
-/// And this far for a borrower, whose copy would start again for ever if it outlasted the log.
+/// Once there is no such room, that log is gone within this time, and the disk has been looked at again.
+const TIME_TO_GIVE_WAY: Duration = Duration::from_secs(5);
+/// The log reaches this far for a borrower, whose copy would start again for ever if it outlasted the log.
 const LOG_KEPT_FOR_A_BORROWER: Duration = Duration::from_secs(3600);
 
 /// Pins may keep so many times the bytes of the checkpoint. One pin, however old, keeps about as many.
@@ -52,6 +54,9 @@ impl Keeper<'_> {
             let must_give_way = self.is_too_much(spare_bytes);
             let is_overdue = checkpoints.front().is_some_and(|&(taken, _)| now >= taken + LOG_KEPT);
             let awaits_peer = is_overdue && !has_left_a_peer_behind && self.has_ample_room_for(spare_bytes).await?;
+            if awaits_peer && spare_bytes > 0 {
+                *self.context.absence_counts_until.lock() = host.now() + TIME_TO_GIVE_WAY;
+            }
             let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
                 _ if must_give_way => true,
                 Some(borrowed) if checkpoint >= borrowed => now >= taken + LOG_KEPT_FOR_A_BORROWER,
@@ -89,12 +94,14 @@ impl Keeper<'_> {
         limit.is_some_and(|limit| self.for_all_replicas(spare_bytes) > limit)
     }
 
-    /// Logs for peers that are away take no more than they leave free, and nothing that pins or change logs are about to need.
+    /// Logs for peers that are away take no more than they leave free, stay a quarter of their size short of making the disk
+    /// nearly full, and take nothing that pins or change logs are about to need.
     async fn has_ample_room_for(&self, spare_bytes: u64) -> io::Result<bool> {
         let Context { host, room_wanted_until, .. } = self.context;
         let dir = host.dir();
         let free_bytes = host.blocking(move || dir.free_bytes()).await?;
-        Ok(self.for_all_replicas(spare_bytes) <= free_bytes && host.now() >= *room_wanted_until.lock())
+        let allowed = free_bytes.min(host.disk_claims().room_until_tight(free_bytes).saturating_mul(4));
+        Ok(self.for_all_replicas(spare_bytes) <= allowed && host.now() >= *room_wanted_until.lock())
     }
 
     /// The epoch through which no peer needs anybody's log, if they all say, and none is about to be added.
@@ -128,11 +135,15 @@ impl Keeper<'_> {
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
             };
             let is_short_with = |free_bytes| {
-                self.volumes_to_drop(&volumes, free_bytes)[0] > 0
+                self.volumes_to_drop(&volumes, free_bytes) != [0, 0]
                     || (space.pinned_bytes > 0 && is_pressed(space, merge_bytes, free_bytes))
             };
             if is_short_with(free_bytes / 4 * 3) {
                 *self.context.room_wanted_until.lock() = host.now() + 2 * pause + TRIM_EVERY;
+            }
+            // The log for a peer that is away goes first. If room is wanted, nobody puts this time off again.
+            if host.now() < *self.context.absence_counts_until.lock() {
+                continue;
             }
             let [urgent, spare] = self.volumes_to_drop(&volumes, free_bytes);
             if urgent.max(spare) > 0 {

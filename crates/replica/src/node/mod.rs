@@ -66,6 +66,7 @@ impl Replicas {
             groups_lack_a_node: Default::default(),
             silent_peers: Default::default(),
             room_wanted_until: Default::default(),
+            absence_counts_until: Default::default(),
             lenders_at_work: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
