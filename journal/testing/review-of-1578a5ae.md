@@ -23,3 +23,6 @@ A number after a K names a bug that our own records had admitted.
 
 Three more independent tests, of the coordinator's members, of clients and of operators' tools, found 20 other bugs in the same release: 4, 9 and 7.
 Five tests then tried to break the fixes, and found 22 more: 5 in bulks and backups, 6 in vectors, searches and importing, 5 in the coordinator, 4 in followers and late writes, and 2 in planned restarts. Most were other routes to a bug that had been called fixed.
+
+Before the fixes at the system's limits landed, three more tests found 12 bugs: 1 in the core, 5 in vectors and limited keys, and 6 in followers. The one of the core also checked its record against the promises, 18 of them for the first time, and found no loss and no wrong answer.
+Four tests then tried to break those fixes, and found 18 more: 4 in members and tasks, 5 in followers, 3 in admission and catching up, and 6 in searches. Several were caused by a fix, and one of those lost writes in a forced promotion. The cures of those 18 have had no further test.
