@@ -12,3 +12,5 @@ Once the watermark moved again, that alone explained a late write as an overload
 **Tests.** That story, unchanged, and `slow_epochs_and_slow_rounds_are_no_overload_while_few_requests_are_in_hand`.
 
 **Cost.** Where only other gateways' clients starve a small cluster, a late write at a quiet gateway gets a 503 and not a 429. The benchmark of overloads was not run again.
+
+**What is left.** With this fix, 1,600 new seeds were run, 200 of each range. One still gave such a 429, 3913000180, and has not been traced. The only other failure was the known wait of a member that moves beside a vacant seat.
